@@ -18,26 +18,26 @@
   </licenses>
 
   <modules>
-    <module>knownbug</module>
-    <module>environment</module>
-    <module>storage</module>
-    <module>protocol</module>
-    <module>simulation</module>
-    <module>fileservice</module>
-    <module>hdfs</module>
-    <module>procedure</module>
-    <module>shard</module>
-    <module>client</module>
-    <module>coordinator</module>
-    <module>server</module>
-    <module>monitoring</module>
-    <module>console</module>
-    <module>ycsb</module>
-    <module>localcluster</module>
-    <module>drill</module>
-    <module>cli</module>
-    <module>gateway</module>
-    <module>fuzz</module>
+    <module>testing/knownbug</module>
+    <module>base/environment</module>
+    <module>files/storage</module>
+    <module>base/protocol</module>
+    <module>testing/simulation</module>
+    <module>files/fileservice</module>
+    <module>files/hdfs</module>
+    <module>store/procedure</module>
+    <module>store/shard</module>
+    <module>clients/client</module>
+    <module>store/coordinator</module>
+    <module>store/server</module>
+    <module>base/monitoring</module>
+    <module>tools/console</module>
+    <module>clients/ycsb</module>
+    <module>tools/localcluster</module>
+    <module>testing/drill</module>
+    <module>tools/cli</module>
+    <module>clients/gateway</module>
+    <module>testing/fuzz</module>
   </modules>
 
   <properties>

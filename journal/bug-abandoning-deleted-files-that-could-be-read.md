@@ -14,7 +14,7 @@ Whoever looked for what was left of a lost file or log asked only the nodes that
 
 ## The fix
 
-One rule, in one place (`Remains.of`), for sorted files, runs and logs: **a byte is given up only if each node that is listed for it has just answered without it, or has been silent for the whole wait and still is.**
+One rule, in one place (`SegmentSalvage.of`), for sorted files, runs and logs: **a byte is given up only if each node that is listed for it has just answered without it, or has been silent for the whole wait and still is.**
 
 1. Every listed node is asked, whatever the catalog thinks of it, even one whose disk counts as dead.
 2. Only after the answers is the catalog asked whether those that gave none have been silent for the whole wait, and whether the copies are still listed where they were.

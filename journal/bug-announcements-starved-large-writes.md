@@ -15,12 +15,12 @@ Each other request made way for at most 5 s, but the next one did so again, and 
 
 ## The fix
 
-- A connection whose own announcements fill the room is refused without gaining any seniority (`Intake`).
-- There are other ways to be refused, and a caller may have many connections. So a port makes way for at most 1.5 s of any round of 4.5 s, whoever waits (`Seniority`).
+- A connection whose own announcements fill the room is refused without gaining any seniority (`LargeRequestAdmission`).
+- There are other ways to be refused, and a caller may have many connections. So a port makes way for at most 1.5 s of any round of 4.5 s, whoever waits (`LargeRequestFairness`).
 
 ## The tests
 
-`IntakeTest.nobodyMakesWayForAConnectionThatOnlyItsOwnAnnouncementsKeepOut` and `SeniorityTest.callersWhoAreAlwaysRefusedLeaveOthersMostOfTheTime` were seen to fail without the fix.
+`LargeRequestAdmissionTest.nobodyMakesWayForAConnectionThatOnlyItsOwnAnnouncementsKeepOut` and `LargeRequestFairnessTest.callersWhoAreAlwaysRefusedLeaveOthersMostOfTheTime` were seen to fail without the fix.
 The tester's case was run again: all 100 writes succeeded in 9.1 s, against 9.0 s and 7.4 s without the caller.
 
 ## What it cost

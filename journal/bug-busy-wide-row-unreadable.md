@@ -10,7 +10,7 @@ The hunt has two reproductions, both named `BusyWideRow`.
 **Cause.** A wide row comes in pieces, all as of the first. A memory table can leave out later edits, but a run or a file cannot. So each seal between two pieces made the client begin again.
 If the read took longer than the time between seals, all ten tries failed.
 
-**Fix.** The server keeps the first piece's memory tables and list of files, and reads the further pieces from those (`HeldTables`, `ScanInstant`). They are counted like all [tables that reads hold](bug-waiting-reads-fill-the-heap.md).
+**Fix.** The server keeps the first piece's memory tables and list of files, and reads the further pieces from those (`PinnedMemtables`, `ScanInstant`). They are counted like all [tables that reads hold](bug-waiting-reads-fill-the-heap.md).
 They are let go after the last piece, after 10 s without a request, and whenever they would bring the server near to refusing writes. They hold up no compaction and no move.
 Once they are gone, the rest is read as before: from the present tables if the row has not changed, and otherwise again from its start.
 

@@ -8,7 +8,7 @@ Found by: a tester of the core promises, with real processes.
 
 **The cause.** All of Raft's traffic goes out from the leader, so its followers were content. It heard no heartbeat, so it [gave up every file node](bug-catalog-gave-up-every-node.md).
 
-**The fix.** Each follower calls its leader back twice a second (`CallBacks`). If a majority of all members has answered the leader for about three seconds and has not called, it falls silent, as it does when its disk is stuck, and they elect another.
+**The fix.** Each follower calls its leader back twice a second (`LeaderReachability`). If a majority of all members has answered the leader for about three seconds and has not called, it falls silent, as it does when its disk is stuck, and they elect another.
 It never gives way to fewer, since those could elect nobody. But it also [gives way to a majority that cannot call out at all](bug-good-catalog-leader-is-unseated.md).
 
 **The test.** `CatalogGroupTest.aLeaderThatNobodyCanCallGivesWay` failed without the fix. In the tester's program, with a server killed meanwhile, the longest outage was 2 s (one run).

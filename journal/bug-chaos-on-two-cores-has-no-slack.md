@@ -59,7 +59,7 @@ The slow start once collapsed under `drill power-loss --like-chaos --data-mb 30 
 
 In the run above that failed, every disk had been 1.7 s slow for 16 s, and the client refused probes within 0.2 s of the end of that. It went by the rate of answers in its last window of 17.5 s, and a server that falls behind looks the same whether the load has grown or its disks are slow.
 
-The client now remembers the most requests of each kind that a table has answered it in one window (`ProvenLoad`). While it offers no more than one and a half times that, it takes slowness for a fault, and refuses nothing until that has lasted for a whole timeout, or a request has timed out.
+The client now remembers the most requests of each kind that a table has answered it in one window (`PeakThroughput`). While it offers no more than one and a half times that, it takes slowness for a fault, and refuses nothing until that has lasted for a whole timeout, or a request has timed out.
 `OverloadTest.aSlowSpellUnderTheUsualLoadIsWaitedOutWithNoRefusal` fails without that. `drill overload` passed once with it (seed 1192240443).
 The cost: when capacity falls for good, or *other* clients bring the overload, a steady client's requests may time out for one or two timeouts before it refuses them at once.
 

@@ -8,11 +8,11 @@ An independent reviewer found both by reading the fix for [conditions that spun]
 
 **Changes that gave up waiting (S9).** Each change that waited for a claimed row was chained to the one before, also after its deadline. When the claim ended, the chain was unwound by recursion.
 With thousands of links, which one late batch on that row can make, the stack overflowed inside a future, where nobody saw it. Every later change that needed a claim of that row then timed out, until the shard was opened again.
-Now each row has a plain queue, which a change leaves when it gives up (`RowClaims`).
+Now each row has a plain queue, which a change leaves when it gives up (`RowLockTable`).
 
 **Cells that kept expiring (S10).** A claimed row was read again whenever a cell that had been found had since expired. In a series of samples with a limit on age the oldest is always about to.
 So a slow condition went round until its deadline or until the row was empty, and held up every write to that row meanwhile.
-Now the expired cells are left out under the lock, which gives what a new read would (`Premises.Early`). If that leaves fewer columns than the condition's limit, the row is read again with 1 MB of columns, and each further time with twice as much.
+Now the expired cells are left out under the lock, which gives what a new read would (`ReadSet.Early`). If that leaves fewer columns than the condition's limit, the row is read again with 1 MB of columns, and each further time with twice as much.
 
 **Tests.** In `CostlyReadTest`: `thousandsOfChangesThatGiveUpWaitingForARowLeaveItFree` and `aSlowConditionEndsThoughTheCellsThatItFindsKeepExpiring`. Both were seen to fail without the fixes.
 

@@ -16,7 +16,7 @@ L3: with a timeout of `Long.MAX_VALUE` milliseconds, a write neither succeeded n
 Each event and effect of a turn runs by itself. If one throws, the thread's handler for uncaught exceptions is told, and the rest go on.
 A map whose update throws is asked for again. `ClientOptions` cuts a timeout down to ten years.
 
-**Tests.** `NoHangTest.sendsThatThrowAreTriedAgain`, `NoHangTest.aTimeoutMayBeEndless`, and `TurnsTest.whatThrowsIsReportedAndKeepsNothingElseOfItsTurnFromRunning`. All failed without the fix.
+**Tests.** `NoHangTest.sendsThatThrowAreTriedAgain`, `NoHangTest.aTimeoutMayBeEndless`, and `CombiningLockTest.whatThrowsIsReportedAndKeepsNothingElseOfItsTurnFromRunning`. All failed without the fix.
 The hunt's reproductions `OneFailedSend` and `EndlessTimeout` now hold.
 
 **Cost.** None in speed. In a node, such as a gateway, the handler for uncaught exceptions ends the process. So a bug in a turn now restarts a gateway, where it would have left it half alive.

@@ -15,7 +15,7 @@ A shard that is written compacts every few seconds, so no try got through.
 
 ## The fix
 
-What is kept for a row now counts as a reader of its files (`HeldTables`). A compaction does not wait for it. The shard goes on with the new file at once, and only *reports* the compaction, which lets the old files be deleted,
+What is kept for a row now counts as a reader of its files (`PinnedMemtables`). A compaction does not wait for it. The shard goes on with the new file at once, and only *reports* the compaction, which lets the old files be deleted,
 when the row has had its last piece (`Upkeep.reportCompactions`). Reports keep their order. If the shard moves or its server dies before that, the record still has the old files, and the compaction is made again.
 
 ## The test

@@ -12,9 +12,9 @@ reserve the memory, and went round until the read under the lock succeeded. A ch
 went round for ever, on a thread that is never preempted. And a rehearsal kept every block that it passed, dead cells included, which might be more than the heap allows.
 
 **Fix.** A change now rehearses at most once, both reads together, and keeps at most 2 MB of blocks. If the read under the lock still cannot be made, the change
-*claims* its row (`RowClaims`). It reads the row without the lock, one block at a time as a get does, and then makes its edit under the lock. Other changes of that row wait
+*claims* its row (`RowLockTable`). It reads the row without the lock, one block at a time as a get does, and then makes its edit under the lock. Other changes of that row wait
 their turn meanwhile, in order, each until its own deadline and with its memory given back. Other rows, and all reads, go on. But each waiting change holds one of its table's slots for storage, so many of them delay that table's reads from files.
-The read is repeated only if the table was altered or too many of the columns that it found have expired since (`Premises`), with a pause and a look at the deadline.
+The read is repeated only if the table was altered or too many of the columns that it found have expired since (`ReadSet`), with a pause and a look at the deadline.
 
 We decided against reading without a claim and starting again if the row had changed. A slow condition on a busy row, such as a queue, would never have finished.
 

@@ -19,7 +19,7 @@ The operation now marks the file in the record as given up, and has the shard op
 Once the shard serves, that is reported as a compaction is, and only then is the old file deleted. So a crash at any point just begins the copy again, and a disk that returns before the copy saves everything.
 An heir does the same with files of runs that were given up, for the cells of its own epoch that no flush has taken.
 
-The index, the footer or the manifest may be the damaged part, so none is used. `SoundCells` follows each block's compressed bytes to their end, and knows a block by its checksum. It must then tell blocks of cells from the others:
+The index, the footer or the manifest may be the damaged part, so none is used. `SalvagedCells` follows each block's compressed bytes to their end, and knows a block by its checksum. It must then tell blocks of cells from the others:
 
 - An index has only values that point to earlier blocks, in order.
 - The chunks of large values lie just before the block that names them. A value with a lost chunk is left out, and never cut short.
@@ -30,7 +30,7 @@ What was in the lost blocks is still gone, deletes included, so **cells that tho
 ## The tests
 
 `AbandonDamagedLogTest.givingUpADamagedFileKeepsItsSoundBlocks` damages the start, the middle and the footer of a sorted file, and `givingUpADamagedFileOfRunsKeepsItsSoundBlocks` the start and the manifest of a file of runs. Both run the whole store, and were seen to fail when nothing is salvaged.
-`SoundCellsTest` moves a gap through a whole file.
+`SalvagedCellsTest` moves a gap through a whole file.
 
 ## Attempts to break it
 

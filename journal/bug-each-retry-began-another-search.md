@@ -8,7 +8,7 @@ Found by: a tester, with real processes, who attacked [the fix for F20](bug-sear
 
 **Cause.** The search for the next sound entry took longer than the call that needed it. Its result was thrown away, and each retry began another search beside the last, which made all of them slower.
 
-**Failed attempt.** Sharing the answers to `Remains` calls was not enough. The reads that then skip the lost entry make the same search, and piled up in the same way.
+**Failed attempt.** Sharing the answers to `SegmentSalvage` calls was not enough. The reads that then skip the lost entry make the same search, and piled up in the same way.
 
 **Fix.** A file node makes each search once, for either kind of call (`DamageSearches`). A retry waits for it, and the result of a slow one is kept for 10 minutes.
 It counts only while the copy is the same file, with the same size and time of change, and the entry that it found is verified again. Nothing is shared for a copy that can still be appended to.

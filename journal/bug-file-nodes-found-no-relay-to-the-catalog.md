@@ -15,7 +15,7 @@ A node looked for a relay only among the peers that it had called itself. A file
 
 ## The fix
 
-A server's calls now say where it listens, and each node remembers three such callers (`Introductions`). Once a peer has been silent for 3 s, every search for another way asks one of them too.
+A server's calls now say where it listens, and each node remembers three such callers (`RelayCandidates`). Once a peer has been silent for 3 s, every search for another way asks one of them too.
 Only a call that needs a node's role is believed. As before, TLS runs from end to end inside a tunnel.
 This did not help [a file node that restarted during the cut](bug-restarted-file-nodes-found-no-relay.md).
 

@@ -22,7 +22,7 @@ Scans and compactions do not have this fault, by reading. A compaction never rea
 
 ## The test
 
-`LeftInLogTest.aFlushHoldsOnlyAFewPiecesOfTheLogAtOnce`. With all files merged at once it was seen to fail, holding 11.8 MB for a log of 10 MB. The other test of that class runs out of room halfway.
+`WalBackedEditsTest.aFlushHoldsOnlyAFewPiecesOfTheLogAtOnce`. With all files merged at once it was seen to fail, holding 11.8 MB for a log of 10 MB. The other test of that class runs out of room halfway.
 
 The tester's script was run again, once on the final code, on three cores of a very busy machine. No process ended, the flush took 44 s, and a scan then gave every row rightly.
 

@@ -15,7 +15,7 @@ The file also has the server's manifest, which heirs must read. A quiet server w
 
 ## The fix
 
-A quiet server also writes one as soon as all that its runs hold has been flushed (`Rounds`). That takes about a second. If it dies within that second, `lost abandon` is still needed, but gives up nothing.
+A quiet server also writes one as soon as all that its runs hold has been flushed (`Checkpointer`). That takes about a second. If it dies within that second, `lost abandon` is still needed, but gives up nothing.
 
 ## The test
 

@@ -11,7 +11,7 @@ The tester counted 7 in 30 s with three members of five cut off, and 22 in 160 s
 
 ## The cause
 
-A leader gives way to a majority that answers it and never calls it back (`CallBacks`). It cannot tell "I cannot be called" from "they cannot call". In the second case they can ask for no vote either, so nothing is gained.
+A leader gives way to a majority that answers it and never calls it back (`LeaderReachability`). It cannot tell "I cannot be called" from "they cannot call". In the second case they can ask for no vote either, so nothing is gained.
 
 ## Why it was not fixed
 

@@ -17,13 +17,13 @@ The same happened among one client's writes: a new one tried again within millis
 
 Requests of 512 KB or more are *bulky*, and take turns.
 
-- A port notes since when each connection's bulky requests have been refused (`Seniority`). Others make way for one that has waited 2 s longer than they have, until it is in or has not tried for 1.5 s.
+- A port notes since when each connection's bulky requests have been refused (`LargeRequestFairness`). Others make way for one that has waited 2 s longer than they have, until it is in or has not tried for 1.5 s.
   Nobody makes way for over 5 s. That proved too weak a limit, so [way is now made for only a third of the time](bug-announcements-starved-large-writes.md). The table below is from before that.
 - In a client, bulky changes have a lane of their own. When one finds no room, that lane backs off, and the change keeps its place. Small changes no longer wait behind them.
 
 ## The tests
 
-`IntakeTest.aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused` and the client's `OverloadTest.aBulkyChangeThatFindsNoRoomIsPassedByASmallOneButByNoLaterBulkyOne` were seen to fail without the fix. `SeniorityTest` has the rules.
+`LargeRequestAdmissionTest.aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused` and the client's `OverloadTest.aBulkyChangeThatFindsNoRoomIsPassedByASmallOneButByNoLaterBulkyOne` were seen to fail without the fix. `LargeRequestFairnessTest` has the rules.
 
 These are single runs of 25 to 80 s, with the whole cluster on four cores of a busy machine. Each writer sends its next value as soon as the last is answered.
 

@@ -25,7 +25,7 @@ A node now notices when its folder's path leads somewhere else: the `lock` file 
 - `refloat@.service` waits for its folder's mount. The unit for `machine up` must not wait for data disks, or a dead one would keep every node down.
   So the guide now says to link `data` to a folder *inside* the disk: the link leads nowhere until the mount, and [that node alone is not started](bug-one-missing-disk-kept-a-machine-down.md).
 
-The three cases of `LateMountTest`, and `IdentityTest.aFileNodeStopsWhenAnotherDiskIsMountedOverItsFolder`, all failed without the fix.
+The three cases of `LateMountTest`, and `FolderIdentityTest.aFileNodeStopsWhenAnotherDiskIsMountedOverItsFolder`, all failed without the fix.
 The hunt's reproduction `LateMount` holds in its three forms. Mounts are played by renaming; neither a real mount nor systemd was run.
 
 ## What it cost

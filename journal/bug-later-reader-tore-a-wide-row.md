@@ -10,7 +10,7 @@ One change wrote two cells with a limit on age. A read in pieces returned the fi
 **Cause.** A server keeps the tables and files of a row's first piece. It kept one set for each shard and last edit, so a later reader replaced an earlier one's if nothing had been written between them.
 But a flush or compaction between them drops expired cells, and that needs no edit. The earlier reader trusted what was kept, and so missed cells that its first piece had counted as alive.
 
-**Fix.** What is kept also goes by the first piece's time (`HeldTables.FirstPiece`).
+**Fix.** What is kept also goes by the first piece's time (`PinnedMemtables.FirstPiece`).
 
 **Test.** `CutRowTest.aLaterReaderDoesNotReplaceWhatIsKeptWithFilesThatLackExpiredCells`, which was seen to fail without the fix.
 

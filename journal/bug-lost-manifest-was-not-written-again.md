@@ -15,7 +15,7 @@ A server wrote a manifest only if it had something new to say.
 
 ## The fix
 
-After every flush that an operator has asked for, the next round writes one regardless (`Rounds`). On a quiet server that is within about a second.
+After every flush that an operator has asked for, the next round writes one regardless (`Checkpointer`). On a quiet server that is within about a second.
 
 ## The test
 

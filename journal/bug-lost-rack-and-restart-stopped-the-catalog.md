@@ -34,5 +34,5 @@ start one of them again, anywhere under its old address, with an empty disk if n
 Of n members a change is on a majority, q. Let a lost rack take r of them, and let one more restart. If r + 1 is q or more, those may be just the ones that have the newest change, and the restarted one may have forgotten it.
 The others cannot tell that from a history without the change, so no rule can let them go on. If r + 1 is less than q, and n is odd, the present rule does go on.
 
-So five members bear it with one in each rack, **seven on four racks, and nine on three** (`--catalog-members`). On two racks no number does. `CensusTest` has both shapes, and the warning of `status` names them.
+So five members bear it with one in each rack, **seven on four racks, and nine on three** (`--catalog-members`). On two racks no number does. `RejoinQuorumTest` has both shapes, and the warning of `status` names them.
 Five stays the default, since each change is otherwise synced on more disks.

@@ -12,7 +12,7 @@ The rise that the check allows the files is about 16 locators, but it allowed th
 The run does not repeat from its seed after the fifth day, and did not at `0c425d1a` either. That is when the block cache fills. With a cache that never evicts, four runs gave the same log, line for line, so the cause is in its eviction:
 its library, Caffeine, admits a block by chance now and then, and takes that chance from `ThreadLocalRandom`, which no seed can set.
 
-**Fix.** An `Environment` now says whether its run must repeat from a seed. If so, the block cache evicts what was read longest ago (`RecentBlocks`). Three runs of the months then gave the same log, line for line.
+**Fix.** An `Environment` now says whether its run must repeat from a seed. If so, the block cache evicts what was read longest ago (`LruStore`). Three runs of the months then gave the same log, line for line.
 `BlockCacheTest.inARunThatRepeatsFromItsSeedTheSameReadsMissTheSameBlocks` fails without it.
 
 **Cost.** None for real nodes, whose cache is as it was. The simulation no longer runs Caffeine's eviction; the other tests still do.

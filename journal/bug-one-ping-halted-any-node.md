@@ -11,7 +11,7 @@ The hunt's reproduction `RelayTarget` named `/x:1` as the target, and ten nodes 
 
 **Fix.** Every thread that works for one ping, tunnel or search is now started by `PeerPaths.start`, which lets no `RuntimeException` out, and each ends its own call in a `finally`.
 We read the other threads that a caller's bytes reach. Blocking handlers, the console, the gateway's calls, reads of the map and the file node's disk threads catch already, and Netty's and gRPC's own threads do not halt a node.
-On a server, `Reads` and `Writes` catch for each item.
+On a server, `Reads` and `WriteHandler` catch for each item.
 
 A caller could also take all 256 of a relay's places, and keep them. Pings and tunnels now have 256 each, and when they are full the caller who has the most makes way (`RelayThreads`).
 

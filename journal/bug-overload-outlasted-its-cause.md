@@ -8,7 +8,7 @@ Found by: the independent hunt at `0c425d1a`.
 
 **Cause.** The client let a queue of half its timeout stand for as long as the overload lasted. In the drill that is 5 s of work. Afterwards half of the capacity is still offered, so it took 10 s to work off.
 
-**Fix.** Once an overload has lasted for a whole timeout, the queue may be only an eighth of the timeout (`Link.isTooLong`). It does not begin sooner, so that a slow recovery is not refused.
+**Fix.** Once an overload has lasted for a whole timeout, the queue may be only an eighth of the timeout (`ServerBatcher.isTooLong`). It does not begin sooner, so that a slow recovery is not refused.
 
 **Test.** The client's `OverloadTest.aLastingOverloadLeavesOnlyAShortQueueBehind`, which failed without the fix. The hunt's reproduction `OverloadOutlasts` now holds, with 2.1 s.
 

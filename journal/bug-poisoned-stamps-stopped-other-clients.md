@@ -35,7 +35,7 @@ A write whose reply is lost at that moment ends as unknown.
 While a hostile writer sends one shard changes under thousands of client ids, another client's write to that shard ends as unknown if its reply is lost. Nothing is applied twice, and no answer is wrong.
 Stop that writer, or with TLS revoke its name.
 
-`RetryMemoryTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` shows it, and is expected to fail. The memory of outcomes is bounded, and knows callers only by the ids that they choose.
+`DedupTableTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` shows it, and is expected to fail. The memory of outcomes is bounded, and knows callers only by the ids that they choose.
 
 ## Why it is open
 

@@ -15,8 +15,8 @@ An heir replays a dead server's edits into memory, and wrote what did not fit to
 
 ## The fix
 
-While storage is full a replay writes no file. It takes all the memory that is free (`MemoryGauge.promiseWithoutSpilling`), and leaves the other edits in the dead log (`LeftInLog`).
-It sorts them 2 MB at a time, as if for a file, and keeps only that file's index and filter. A read that needs a block of such a file fetches that part of the log again, and builds the same file once more (`RebuiltFiles`).
+While storage is full a replay writes no file. It takes all the memory that is free (`MemtableAccounting.promiseWithoutSpilling`), and leaves the other edits in the dead log (`WalBackedEdits`).
+It sorts them 2 MB at a time, as if for a file, and keeps only that file's index and filter. A read that needs a block of such a file fetches that part of the log again, and builds the same file once more (`WalBackedFiles`).
 To the rest of the shard these files are like inherited runs: their blocks are cached, and the first flush ends them. The log is kept until then, as it always was.
 
 ## The tests

@@ -14,7 +14,7 @@ A file node learns of a server that can relay only when that server calls it, an
 
 ## The fix
 
-Every second or so, each server pings one of the file nodes that are said to be dead, chosen at random (`Greeter`). With over 30 file nodes it does so more seldom: every 20 s with 500. The ping carries its offer to relay.
+Every second or so, each server pings one of the file nodes that are said to be dead, chosen at random (`ConnectionWarmer`). With over 30 file nodes it does so more seldom: every 20 s with 500. The ping carries its offer to relay.
 
 ## The test
 

@@ -11,10 +11,10 @@ In `MonitorHolds`, a monitor so kept the servers from recording their flushes at
 And the list of clients' methods had left out the console's, so a monitor's calls used up the nodes' allowance.
 
 **Fix.** `HeldBytes` now keeps a port's unfinished requests as it keeps its unsent replies. When there is no room the oldest is reset, and none is kept for much over 30 s.
-An announcement counts in full only against its own connection. Against others it counts for a second, and for at most eight times the bytes that have followed it (`Intake`).
+An announcement counts in full only against its own connection. Against others it counts for a second, and for at most eight times the bytes that have followed it (`LargeRequestAdmission`).
 Whether a method is a client's now comes from `AccessPolicy`, and such a method has the smallest limit on requests unless it is given another.
 
-**Tests.** Two in `IntakeTest`, and `StreamGuardTest`'s tests of unfinished requests and of limits, were seen to fail with those rules taken out again. `HeldBytesTest` shows the deadline.
+**Tests.** Two in `LargeRequestAdmissionTest`, and `StreamGuardTest`'s tests of unfinished requests and of limits, were seen to fail with those rules taken out again. `HeldBytesTest` shows the deadline.
 Both forms of `HeldRequests`, and `MonitorHolds`, now hold. `drill hostile` has the attack `idle-announcements`.
 
 **Cost.** When many connections begin large requests in the same instant, a few are now reset where they were refused, and their callers send them again. A message that takes over 30 s to arrive is reset.

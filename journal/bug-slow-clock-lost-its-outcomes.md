@@ -10,7 +10,7 @@ A shard remembers the outcome of each change, so that a retry gets the same answ
 
 **Fix.** The shard notes how far each client's stamps were behind the newest when it last wrote, and keeps its outcomes longer by as much.
 
-**Test.** `RetryMemoryTest.aClientWhoseClockIsFarBehindIsRememberedForAsLongAsOthers` was seen to fail without the fix.
+**Test.** `DedupTableTest.aClientWhoseClockIsFarBehindIsRememberedForAsLongAsOthers` was seen to fail without the fix.
 
 **Cost.** Eight bytes for each client. No format changed, so the note does not survive a move of the shard until the client writes again. Nor is there one if nobody else had written for half an hour.
 Such a client can therefore still be told that an outcome is unknown, only more rarely.

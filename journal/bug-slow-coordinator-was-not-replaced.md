@@ -9,7 +9,7 @@ Found by: the developers, in [the failover table](drill-failover.md#what-is-stil
 **Cause.** A standby took over only after a silence, and each silence that the active coordinator survived made it more patient, up to 4.5 s. That is meant for an overloaded machine, where the standby would do no better.
 But the standby never asked whether it would. Meanwhile the slow coordinator counted at most 200 ms of each pause against the silent server, and each step of the recovery waited for a pause to end.
 
-**Fix.** Every coordinator measures for what share of the last three seconds or so its process did not run, by how late a timer fires (`Starvation`). The active one gives that figure in the answer that its standbys ask for every second.
+**Fix.** Every coordinator measures for what share of the last three seconds or so its process did not run, by how late a timer fires (`PauseMonitor`). The active one gives that figure in the answer that its standbys ask for every second.
 A standby takes over if the figure is above half and its own is below a tenth. The gap keeps coordinators that share one starved machine from deposing each other.
 
 We did not let the slow one resign. With no standby, or only slow ones, that would add a slow takeover to a slow recovery.

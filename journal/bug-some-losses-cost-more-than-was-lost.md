@@ -19,7 +19,7 @@ The coordinator now records that an operator has accepted holes in one dead log 
 They must still read every entry and run that the record names, so a further loss is an error as before.
 
 - **Later segments** stay in the tail.
-- **Later entries of a damaged segment.** Each live node searches its copy for all the frames that verify, also past a damaged header (the new call `Remains`). An entry is kept if any copy has it. A segment that was still open is sealed at the last such frame.
+- **Later entries of a damaged segment.** Each live node searches its copy for all the frames that verify, also past a damaged header (the new call `SegmentSalvage`). An entry is kept if any copy has it. A segment that was still open is sealed at the last such frame.
 - **Runs in other files.** Each file of runs ends with a manifest, and now with that manifest's length, so it can be found when the last one is lost. An heir joins the manifests of the files that are left. That also finds old runs whose merger is lost.
 - **The edits of lost runs** are replayed from the log, as far as it still has them. That includes trimmed entries, since a segment is deleted only when all of its entries are trimmed.
 

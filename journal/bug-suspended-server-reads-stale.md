@@ -11,7 +11,7 @@ server woke, it answered reads with the old ones. The hunt's reproduction is `Su
 suspended, so the woken server thought that it had some of its lease left. A hypervisor can stop the wall clock too, so no second clock would help.
 
 **Fix.** The default lease is 0. After it has read, a server asks storage whether its log is still unfenced, and answers only then.
-Reads that come while one such question is under way share the next (`Confirmations`).
+Reads that come while one such question is under way share the next (`FenceCheck`).
 
 - The file service has a new call, `Confirm`. A file node answers it from memory, if the token for the log's current segment is still good. Every copy must say
   yes, since a fence can end after reaching one. Nothing is written or synced, so full or hanging disks do not matter.

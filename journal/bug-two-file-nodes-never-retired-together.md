@@ -15,9 +15,9 @@ If that one was in the target's rack, the move would have lost a rack, so it was
 
 ## The fix
 
-Among the retiring nodes, `Diagnosis.copyTo` first gives up one that adds no rack. A sound copy is still never given up for a doubtful one, and nothing changes for a segment with no copy on a retiring node.
+Among the retiring nodes, `RepairPlanner.copyTo` first gives up one that adds no rack. A sound copy is still never given up for a doubtful one, and nothing changes for a segment with no copy on a retiring node.
 
-Two new cases of `DiagnosisTest`, with two and with three retiring nodes, failed without the fix. The tester's script, with real processes, now ends in seconds.
+Two new cases of `RepairPlannerTest`, with two and with three retiring nodes, failed without the fix. The tester's script, with real processes, now ends in seconds.
 
 ## What it cost
 

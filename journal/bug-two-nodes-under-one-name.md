@@ -20,7 +20,7 @@ A member's answer to the census at a start now says which address it takes for i
 
 The catalog refuses a file node's heartbeat while another process of that name is heard at another address. That node logs a warning, and is not ready.
 
-`IdentityTest.aCatalogMemberThatAdvertisesAnothersAddressIsKeptOut` and `aSecondFileNodeIsRefusedTheNameOfOneThatRuns` failed without the fix.
+`FolderIdentityTest.aCatalogMemberThatAdvertisesAnothersAddressIsKeptOut` and `aSecondFileNodeIsRefusedTheNameOfOneThatRuns` failed without the fix.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ no longer counted, so writers filled the same room again. Each waiting read kept
 
 - A read never waits for memory while it holds memory tables. It lets go of them, waits for half as much again as it had needed, and begins again
   (`ReadScope.beginAgainForMemory`). So a slow reader cannot make the server refuse other people's writes either.
-- A read that waits for storage does hold them. The server counts such tables until their last reader has left (`HeldTables`), also if their shard has been
+- A read that waits for storage does hold them. The server counts such tables until their last reader has left (`PinnedMemtables`), also if their shard has been
   closed, and the limit on memory tables then pushes back on writers. Work that needs only files, such as warming the cache, holds only files.
 
 **Tests.** `CostlyReadTest.aReadHoldsNoMemoryTableWhileItWaitsForMemory` and `SchedulingTest.flushedTablesThatWaitingReadsHoldCountTowardsTheServersMemory`.

@@ -21,10 +21,10 @@ What is left on the leader is linear: half is gRPC, for 2,400 heartbeats and som
 ## What changed
 
 - **Who leads?** A client has one call at a time to each member. One that does not lead, or is still starting, holds it for a second,
-  or until it does lead (`Inquiry`, `HeldCalls`). That is about one call a second in place of twenty (`LeaderSearchTest`). We had planned to send
+  or until it does lead (`LocateThrottle`, `LongPolls`). That is about one call a second in place of twenty (`LeaderSearchTest`). We had planned to send
   the known term; it is not needed, since only a leader has anything to say. A slow call now also leaves for a new leader at once, not at its next 50 ms.
 - **News of nodes.** The leader holds a server's call until something has changed, answers only at its ticks of 250 ms, and sends only the changed
-  records: 40 rather than 600 (`NodeNews`). Each answer needs a proof of leadership, which is four calls; those of one tick share it.
+  records: 40 rather than 600 (`NodeChangeFeed`). Each answer needs a proof of leadership, which is four calls; those of one tick share it.
   Failures no longer make a client ask again. Encoding a reply once was not built: it is small now.
 - **Probes.** A server asked the catalog every 2 s whether it was there. The held call says the same, so `SharedStorage.probe` asks only if that is late.
   Servers and the procedure engine share one `StorageProbe`. We gave the coordinator's `Vigil` one too, and took it back: the core may have no timers of its own.
@@ -76,6 +76,6 @@ with its allowance whole.
 ## Disks that fill up
 
 Placement ignored free space, and nodes that share a disk shared a reserve of 64 MB. The reserve is now a 32nd of the disk, from 64 to 512 MB. With
-under a fifth free a node is *tight*, and whoever draws it draws once more (`Draw`). Leaving tight nodes out (not built) would send all writes to the last
-few with room; weights by free bytes (not built) would make every node's record change all the time. Both states end only by a margin (`Room`).
+under a fifth free a node is *tight*, and whoever draws it draws once more (`NodeTieBreak`). Leaving tight nodes out (not built) would send all writes to the last
+few with room; weights by free bytes (not built) would make every node's record change all the time. Both states end only by a margin (`DiskSpace`).
 This has unit tests, and has not been run on disks that really fill.

@@ -4,7 +4,7 @@ Raft assumes that a member never forgets a vote or an entry. Our fault model all
 return with an empty, old or corrupt disk, and an old disk looks exactly like a good one. With three
 members: A and B commit a change, B is rolled back, and B and C elect a leader that never saw it.
 
-So no member starts Ratis on trust. It first *rejoins* (`Census`, `Rejoin`).
+So no member starts Ratis on trust. It first *rejoins* (`RejoinQuorum`, `Rejoin`).
 
 ## The rule
 

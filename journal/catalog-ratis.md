@@ -13,7 +13,7 @@ each batch of reads (`Leadership.confirm`).
 **Transport.** Ratis's calls go over our `Network`. Its gRPC transport needs a second port, a second,
 shaded gRPC stack and a second TLS set-up, and ends the JVM if its port is taken. Ours also lets a test
 cut single calls, and lets a follower take votes and appends in turn; Ratis checks the term and appends
-in two steps. The sender (`Replicator`) is ours too. It sends one batch at a time, and asks a slow
+in two steps. The sender (`FollowerAppender`) is ours too. It sends one batch at a time, and asks a slow
 follower for its term so that a slow sync is not taken for a lost majority. It falls silent if the
 leader's own disk makes no progress for 3 s, since Ratis would lead for ever and commit nothing; or
 [sooner, if a follower outpaces it](liveness-one-link-at-a-time.md).
@@ -72,13 +72,13 @@ By hand, on a local cluster: a leader frozen for 67 s followed again within 3 s 
 On the quiet machine, five of ten frozen leaders took 4.8-5.1 s to replace, and the rest about 0.6 s.
 Our first guess was that the leader before was loading its snapshot again, since a wiped member takes
 just as long. It was wrong. Thread dumps taken during the wait showed the woken leader stepping down
-under the server's lock, where Ratis waits up to 5 s for the senders to end, and a `Replicator` waiting
+under the server's lock, where Ratis waits up to 5 s for the senders to end, and a `FollowerAppender` waiting
 for that lock to report the higher term that it had been told. Ratis then logs "Failed to step down".
 Until then the member neither votes nor follows, so with the next leader frozen there was no majority.
 
 The sender's thread no longer takes that lock. It queues the news directly, and after a failed batch
 lets another thread wait for the lock. The race did not show in five changes of leader on a busy
-machine with 1,000 files, so `ReplicatorTest` does not wait for it: it holds the lock itself, and
+machine with 1,000 files, so `FollowerAppenderTest` does not wait for it: it holds the lock itself, and
 demands that the sender go on or end. The full benchmark has not been run again.
 
 ## A leader that stopped on a full disk
@@ -95,7 +95,7 @@ throwaway; `CatalogGroupTest` checks the rejoining.
 
 That check was too much to ask. It needs three of the other four members, so with two cut off, a disk that had been full for
 8 s left three sound members without a leader for over 70 s; chaos found it at `661d174`. But a process that has not restarted
-knows what it has promised (`Promised`): its term, and how far its log was synced. If too few answer and the disk still has
+knows what it has promised (`VoteHighWatermark`): its term, and how far its log was synced. If too few answer and the disk still has
 all that, the member writes its term again and starts. The census still comes first, since only that replaces files that
 look sound and yet make Ratis fail.
 

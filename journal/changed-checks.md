@@ -71,9 +71,9 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | the simulation's seeds | At least four file nodes, of which one always retired | Also three, of which none can retire; two more kinds of fault | The change. The same seeds now draw other runs |
 | `chain.pml` | A spare took nothing once it was sealed | Once it is revoked; and it has the claim, and repair's seal | The change. In the old model the two were one step, so no behaviour is left out |
 | `DamagedFilesTest` | Inspected a folder that it had put together | Gives it a file `format` first | The change. Its assertions are the same |
-| `DiagnosisTest`, `NamespaceTest` | | Follow signatures | The change |
+| `RepairPlannerTest`, `NamespaceTest` | | Follow signatures | The change |
 | planted `copy-listed-before-fetch` and `old-catalog-disk-trusted` | | The same lines, among other neighbours | The change |
-| `LateMountTest` and `IdentityTest`, a node that must end | Waited until it no longer answered | Also demand the exception that ends it | The reviewer's own change, which is stricter |
+| `LateMountTest` and `FolderIdentityTest`, a node that must end | Waited until it no longer answered | Also demand the exception that ends it | The reviewer's own change, which is stricter |
 | **HDFS** | | | |
 | `TestHdfs` | Four DataNodes in four racks, which restarted on new ports | The same by default, but they keep their ports, and a test may choose the racks | The change. No assertion went. A DataNode that returns at another address is no longer tried; a fence does not count its copy towards the quorum |
 | `HdfsFaultTest` | Took the store's only folder for the cluster's | Finds it by the cluster's id, and has more tests | The change, which follows the format. As strict |
@@ -95,7 +95,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | **The network and security** | | | |
 | `FailoverCaseTest` | two names chose 5 cases | they choose 7 | The change. `most-servers` has two new cases, the count is still exact, and no case was removed |
 | `ConnectionLimitTest` | calls sent nothing | they send an empty message, and the port has a limit on unread bytes | The change. Every old assertion stands, and there is one more test |
-| `IntakeTest` | | a helper takes the caller as an argument | As strict, with two more tests |
+| `LargeRequestAdmissionTest` | | a helper takes the caller as an argument | As strict, with two more tests |
 | `drill hostile`, buffers | as much as the heap | the lesser of the heap and 600 MB | The change. It is never more than before |
 | `drill hostile`, the largest changes | 10 MB or 16 MB, drawn | always 16 MB, which includes a value of 10 MB | The change. It is heavier, but old seeds draw other attacks |
 | `drill hostile`, evictions | counted | any fails the drill | The change. It is stricter |
@@ -121,7 +121,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `TimeStepsTest.noStepsExpireACellEarly...` | Each step merged lines | It asks for the merger, as the coordinator does | As strict: the same seed, ages and assertions |
 | `ClusterClockTest`, `Machines` | | Follow a signature, and can inject more faults | As strict. Nothing differs by default |
 | `LateMountTest`, members that must stop | Waited until none answered | Waits for one exception from each, with its reason, and then demands that none answers | Stricter. We found no race: the exception ends the member's one thread, after Ratis has stopped |
-| `IdentityTest`, a node that must stop | Ignored the exception that ends it | Demands exactly one, with its reason | Stricter |
+| `FolderIdentityTest`, a node that must stop | Ignored the exception that ends it | Demands exactly one, with its reason | Stricter |
 | `ClockWatch` | Excused a cold start when all servers and a coordinator were out | Only if a server was also killed | Stricter, and raises no false alarm, since a server that is only evicted keeps its copy of the time. Still generous: a cold start needs every server to have forgotten |
 | `TimeWatch`, `Wiretap` | Any step of the time counted as a cold start | Only a cold start does | Stricter |
 | `DeadDiskTest`, `SimulatedDisk`, `CostlyReadTest` | | Have more cases and assertions | Stricter. The old cases are the same |
@@ -158,12 +158,12 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `LostSegmentsTest`, the known bug F13 | With every file node paused, nothing was lost for 70 s | Must pass. With nodes that answer but cannot call out, nothing is lost for 70 s. Once they are paused it must be lost, but not before half of the wait, and be found again when they resume | The old check was wrong: paused nodes look like dead ones, whose data another test demands to be called lost. The same 70 s, and stricter by a log and a new leader. **It demands less:** nodes that the catalog cannot reach either way are still called lost. `SalvageTest` demands that giving their files up then keeps every byte |
 | `StoredFormatsTest`, the catalog's snapshot | One checksum for format 3 | Another, for the same number | **The old check was right by its own rule:** the snapshot gained a field with the fix for F13, and the number stayed. By reading it does no harm, since a missing field means what it did before, and format 3 was itself new. A build from between the two would not be refused, and would ignore the field |
 | `StoredFormatsTest`'s other lines, `HdfsFaultTest`'s other format, and the fuzzers' samples | Formats 2 and 3. The samples lacked a cell's new bit and the newest tags | Formats 3 and 4. The samples have both | Stricter. The old samples had let two changes of format pass with no new number |
-| `SeniorityTest`, a caller that has itself refused on purpose | Kept another out for exactly 5 s | For exactly 2 s | The change, which follows the fix for X12. As exact, and stricter on the hostile caller. One that waits honestly is also given way for less time, but `IntakeTest` still demands that it gets in |
+| `LargeRequestFairnessTest`, a caller that has itself refused on purpose | Kept another out for exactly 5 s | For exactly 2 s | The change, which follows the fix for X12. As exact, and stricter on the hostile caller. One that waits honestly is also given way for less time, but `LargeRequestAdmissionTest` still demands that it gets in |
 | The file service's simulation, a rack that stays down | Killed the client that had connected last | Kills the one that wrote | [The old check was wrong](bug-simulation-killed-the-wrong-client.md): it could kill the workload's client and spare the writer. Stricter, with the same seeds and limits |
 | `StoreCommandsTest`'s export, `RandomCommands` | A limit of 3 versions; no node answered | The largest limit; some answer | As strict. The same assertions |
 | `StrangersTest` (K39, K40), `RunningTimeTest` (C22, C29, C42, C46), `MachineCommandsTest` (O11), `PutInPlaceTest` (G13) | Known bugs | Must pass, with the same bodies. Those of C42 and O11 have one more assertion | Stricter. What is left of K39 has a new marked test. No test that had to pass has become a known bug |
 | `drill simulation`, `CopyFileTest` | | Also run stopped clocks; two more cases | Stricter. The old runs have the same seeds |
-| `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `IntakeTest`, `OverloadTest`, `PushdownTest`, `DiagnosisTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |
+| `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `LargeRequestAdmissionTest`, `OverloadTest`, `PushdownTest`, `RepairPlannerTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |
 | `MonthsSimulationTest` | Created its tables while the servers joined | Waits 10 s first | The old check was wrong. Its limits are an hour, so [a new server's wait for the time](cluster-time.md#what-the-invariants-cost) took 37 minutes whenever the table came first, which a new schedule brought about. With the shipped limits, 40 seeds of 40 opened the table within about 1.4 s. As strict about growth: the same seed, limits, load and assertions. It no longer meets that race, and no other test was added for it |
 | **Since `d03a67b4`** | | | |
 | `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bug-expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |

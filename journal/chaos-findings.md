@@ -59,7 +59,7 @@ breaks the brief's 60 s. No write was reported lost.
 
 **Cause**, from the logs. The active coordinator could reach the servers and the file nodes, but no catalog member. Appends
 need no catalog, so its own log went on and the standby saw no reason to take over. But a fence does need it, so
-`DeadLogs` logged "Cannot fence logs/19 yet" and kept trying.
+`WalFencer` logged "Cannot fence logs/19 yet" and kept trying.
 
 **Fix.** The active coordinator asks storage for the generation once a second. After 6 s with no answer, every entry
 of its log asks to be relieved. A standby counts that as silence, but only while it can reach the catalog itself

@@ -5,7 +5,7 @@ with no switch in the product, and with several drills on one machine.
 
 ## One preloaded library
 
-Every node starts with a small C library (`drill/src/main/resources/io/refloat/drill/chaos/shim`), which the drill
+Every node starts with a small C library (`testing/drill/src/main/resources/io/refloat/drill/chaos/shim`), which the drill
 compiles with gcc and steers through a mapped file. Kills and pauses are signals; wiping, rolling back and corrupting
 a disk is the storage drill's code.
 

@@ -86,6 +86,6 @@ heap of 1 GB, at a load average of 4 on 32 cores: **7.3 s** on 8 threads, 46 s o
 
     ./dev mvn -q -pl drill -am test-compile && ./refloat --help
     lib=$(ls -td target/builds/*/lib | head -1)
-    java -Xmx1g -cp "drill/target/test-classes:$lib/*" io.refloat.drill.history.CheckSpeed 40 8
+    java -Xmx1g -cp "testing/drill/target/test-classes:$lib/*" io.refloat.drill.history.CheckSpeed 40 8
 
 The heap needed is a 256th of the history for each thread, plus the hottest row and all scans.

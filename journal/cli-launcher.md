@@ -17,7 +17,7 @@ there is none (macOS), two first builds at once can collide.
 
 ## The start-up cache
 
-Each build runs `Rehearsal` once, to record a JVM cache (`-XX:AOTCache`). The first rehearsal ran only
+Each build runs `AotTrainingRun` once, to record a JVM cache (`-XX:AOTCache`). The first rehearsal ran only
 `--help` and `status`. That left out Ratis and everything else that a node loads, so it now runs every role
 inside one JVM.
 

@@ -36,7 +36,7 @@ with the cores of the later, steadier slots:
 | a gap of 10 ms | 22.9 | 24,000 | 78 | |
 | a gap of 40 ms | 17.4 | 14,000 | 52 | see below |
 | no shared streams | 20.6 | 14,700 | 32 | they stay |
-| no `Padding` | 20.4 | 18,700 | 56 | it stays, for the disk; an earlier slot showed no cost in cores |
+| no `Preallocation` | 20.4 | 18,700 | 56 | it stays, for the disk; an earlier slot showed no cost in cores |
 | each server and file node pinned to two cores | 16.1 | 14,600 | 33 | not shipped: it caps a node's bursts |
 
 In a like run at `661d174`, no pace at all made no difference to the cores, since the machine was full either way; p99 was
@@ -44,7 +44,7 @@ In a like run at `661d174`, no pace at all made no difference to the cores, sinc
 the optimising compiler, took 0.28 ms with it and 0.54 ms without.
 
 - **Reads left alone.** Each lane had its own pace, and an idle lane sends at once. So 5,000 reads a second made more calls than
-  100,000 writes. Now a `Link` paces all lanes to a server together. A request that has already waited, as a backlog has, is not
+  100,000 writes. Now a `ServerBatcher` paces all lanes to a server together. A request that has already waited, as a backlog has, is not
   paced, and gathering stops after 5 ms with no arrival. The price: a client with over a thousand requests out, arriving without a
   break, has a median of about 22 ms.
 - **Wrong guess:** that 40 ms would halve the appends again. It saved nothing. As we read it, reads found the lease half used, and
@@ -69,7 +69,7 @@ the optimising compiler, took 0.28 ms with it and 0.54 ms without.
 
 In the run that took 0.99 s, a third of the recovery's extra processor time was the JIT compiler. A server that has only taken
 writes has never read from storage, and its file nodes have never served a read. Now a server reads up to 400 of its own runs back
-after each of its first eight rounds, as an heir would (`ReadBack`). In the next profile the compiler no longer stood out. We also
+after each of its first eight rounds, as an heir would (`RecoveryWarmup`). In the next profile the compiler no longer stood out. We also
 found by reading that each retry of a scout sent its whole link off early; a refused request now waits for the pace.
 
 With `--log-mb 128 --warm-up 12s --observe 4s`, on a machine with fewer builds than before, and the scouts' change in all:

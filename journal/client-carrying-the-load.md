@@ -34,7 +34,7 @@ Pacing in the client cannot help when many clients each send little. That needs 
 ## Second guess: the cost of a gRPC call
 
 gRPC's threads had 11.6 of those 23 cores. Small reads and writes now share a stream for each server and method
-(`AskingStream`). A stream has a deadline and is replaced before it, so calls need no timers, and gRPC still frees what
+(`ClientCallMux`). A stream has a deadline and is replaced before it, so calls need no timers, and gRPC still frees what
 waits for a silent peer. CPU for a round trip of 64 bytes, both ends in one process, three rounds of 8,000, in µs:
 
 | | a call each | on a bare stream |
@@ -54,7 +54,7 @@ How long it was held hardly mattered. A thread that is woken for a lock must the
 each hand-over takes a turn of the scheduler. Late requests stayed in the generator, where no batch could gather them, so
 calls stayed small and the machine full.
 
-Now a new request never waits: if the lock is taken it is left in a queue for the holder (`Turns`). We did not do the same
+Now a new request never waits: if the lock is taken it is left in a queue for the holder (`CombiningLock`). We did not do the same
 for answers. Their callbacks would run on the application's threads, and could nest without end. We have not measured
 whether the shorter turn is still worth its code once the convoy is gone. Pacing and streams
 [are, and the pace has since changed](client-bystanders-and-backlog.md).

@@ -19,7 +19,7 @@ Before, each log appended as fast as its storage allowed.
 
 A call says how many requests its client has outstanding. The server adds those up for all its recent clients but the busiest, and
 paces its log by the client's own rule (`Crowd`, `Pace`). So many small clients are treated as one large one would be, and a lone
-client waits for no server. Each answer says when the next append is (`Beat`), and the client calls 8 ms before it.
+client waits for no server. Each answer says when the next append is (`GroupCommitTimer`), and the client calls 8 ms before it.
 
 In the client, a link now remembers its last departure, and a lull is judged by all links together. One link of 600 is often
 idle for 5 ms, and each time sent its next write alone.
@@ -82,7 +82,7 @@ after, 68 and 62, and 42 and 51. Only the third run before and the first after w
 ## Feared, measured, and left alone
 
 - **Connections.** 600 idle ones take 12 MB of heap and 0.02 cores for their pings, both ends together (a throwaway program).
-- **Retry memory.** 400 shards' `RetryMemory`, fed 3,333 writes a second for half an hour, counted 2.6 MB for 20 clients and 128 MB for 1,000.
+- **Retry memory.** 400 shards' `DedupTable`, fed 3,333 writes a second for half an hour, counted 2.6 MB for 20 clients and 128 MB for 1,000.
   A heap of 2 GB allows 153 MiB. With 10,000 clients it had to forget, and still reached back 71 s; a client retries for 70.
 
 ## A slow end to a recovery was the compiler

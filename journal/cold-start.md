@@ -17,7 +17,7 @@ Until the catalog had a leader, two thirds of the work was the JVMs' main thread
 
 | calls a second, under the load of chaos | before | after | what changed |
 |---|---|---|---|
-| the leader asks a follower for its term | 36 | 15 | A read needs a majority, so those who made the last one are asked first. The rest are asked if one fails or is slow (`TermPoll`). |
+| the leader asks a follower for its term | 36 | 15 | A read needs a majority, so those who made the last one are asked first. The rest are asked if one fails or is slow (`LeadershipCheck`). |
 | a client asks who leads | 42 | under 6 | It asked all members whenever a call took 50 ms, which on a busy machine is always. Now a call must also take four times as long as usual. |
 | a standby asks whether the active coordinator lives | 9 | 1 | The call is held for a second. A process that dies breaks it at once. |
 | a standby asks for the next entry | 36 | 34 | After 25 ms of quiet it used to ask the catalog and every spare, although heartbeats are 150 ms apart. Now the file nodes hold its question for 250 ms, and answer at once if the writer leaves. This spares an idle cluster most; a busy log has news every time. |
@@ -52,7 +52,7 @@ recovery what it had given to the start. It now begins after 30 s. The price is 
 | Rewriting picocli's classes in a newer format, so that the cache may hold them | 6 to 15% less | Not worth shipping an altered library. |
 | The serial collector; no huge pages | up to a fifth less without huge pages | Neither showed in the whole return. |
 
-We also meant to delete the catalog's own way of passing calls through a follower (`Contact`), since [connections now find another way by themselves](relay.md). They do so only when the peer is silent, because a refusal
+We also meant to delete the catalog's own way of passing calls through a follower (`LeaderRoute`), since [connections now find another way by themselves](relay.md). They do so only when the peer is silent, because a refusal
 proves a death. A firewall that rejects connections to the leader would then stop its clients for good, so it stays, and `CatalogGroupTest` has that case.
 
 ## Figures

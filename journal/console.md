@@ -71,7 +71,7 @@ A browser shows its certificate, and reaches loopback, for whatever page asks. S
 | attack | defence |
 |---|---|
 | A foreign page posts a cancel | A cancel needs a header that no foreign page can send without a preflight, which is never granted. Its `Origin` must be ours, and so must `Sec-Fetch-Site` |
-| A foreign name is made to point at the coordinator (DNS rebinding) | Without TLS, `Host` must be an IP address, `localhost` or the advertised name. With TLS the browser checks the name |
+| A foreign name is made to point at the coordinator (DNS rebinding) | Without TLS, `HostingContext` must be an IP address, `localhost` or the advertised name. With TLS the browser checks the name |
 | The console is put into a frame, under something else to click | `frame-ancestors 'none'` |
 | A row key contains markup | Strings only ever become text nodes. The policy also requires Trusted Types and allows none, so `innerHTML` would throw |
 | A client claims to be a standby, to lure the page elsewhere | Only a node's certificate is believed about that, and about who cancels |

@@ -5,7 +5,7 @@ any step. If each procedure sends its own commands, each must handle every death
 
 ## What we chose
 
-A procedure only records a **goal** for the shard, and waits. One machine (`Assignments`) compares goal and phase
+A procedure only records a **goal** for the shard, and waits. One machine (`AssignmentDriver`) compares goal and phase
 after every change, and takes the next step in the same record. Its commands are derived from the state, so a
 successor resends them without remembering anything; and an answer counts only while its order is still the shard's own.
 No operation has code for a death, except two that prefer to give up: a merge, rather than keep a healthy shard

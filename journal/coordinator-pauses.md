@@ -34,7 +34,7 @@ No step stands out. It is a chain of five syncs and a dozen calls, each twice as
 - A flush looked up and read back the file that it had just written. It now takes the footer from the writer and the
   locator from the commit.
 - Opening read the footer, and then the checkpoint; the first get read the top index, a filter and an index. One read of the
-  file's last 16 KB now brings them all when they fit (`CachedEnd`). Tests count the reads saved. No run shows a
+  file's last 16 KB now brings them all when they fit (`CachedFileTail`). Tests count the reads saved. No run shows a
   shorter pause for either: the spread between runs is larger than a few calls.
 - Only the quick compiler (`--each 20 --jvm-option=-XX:TieredStopAtLevel=1`): longest 118, 103 and 141 ms. No gain.
 - Compiling after 16 calls rather than 200 (`-XX:Tier3InvocationThreshold=16` and its kin): 210, 111 and 124 ms. Worse.

@@ -13,7 +13,7 @@ heirs that is 110 MB/s for the whole recovery, on the link and the thread that h
 |---|---|
 | Hold the call until all its opens are done (not built) | One heavy shard would keep back the news of 28 quiet ones |
 | The server calls back when it is done (not built) | A second way for news to arrive, and hazards 21 and 23 with it |
-| **A repeat is a bare `Inquiry`, held for 1 s more unless something ends** | About 400 bytes a second for each heir, and news comes no later than before |
+| **A repeat is a bare `LocateThrottle`, held for 1 s more unless something ends** | About 400 bytes a second for each heir, and news comes no later than before |
 
 I had planned a fourth answer, "unknown", for an inquiry after an epoch that the server lacks. It is not needed. A server
 that once said WORKING forgets an epoch only after the open has failed, so FAILED is true, and brings the whole command again.

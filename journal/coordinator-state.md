@@ -5,7 +5,7 @@ answer a client, record a flush or recover a server.
 
 ## What we chose
 
-- **A shard is an immutable record, replaced on each change.** An `Image` of the cluster is then one array of
+- **A shard is an immutable record, replaced on each change.** An `ClusterImage` of the cluster is then one array of
   references, which the sweep and the invariant checker read on another thread.
 - **Only shared files are counted.** A file with one reference takes no room outside its shard's list. A table of
   all files was the obvious design; we did not build it, because it is 1.2 million more entries to hash at every

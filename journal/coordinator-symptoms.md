@@ -7,7 +7,7 @@ meet the new goal that no single fault makes a request wait over 10 s. And none 
 
 ## The rule
 
-A `Symptom` is a cause, a limit and a quorum. A server is blamed when it has shown the trouble for the limit, and the quorum has been free
+A `EvictionRule` is a cause, a limit and a quorum. A server is blamed when it has shown the trouble for the limit, and the quorum has been free
 of it all that while. The quorum is the coordinator and half of the servers, or the coordinator alone. `FailureDetector` is now a table of them:
 
 | trouble | counts once it has lasted | then evicts after | quorum | in all, before |

@@ -61,7 +61,7 @@ One server with `-Xmx256m`, writers in a closed loop for 8 s, incompressible val
 Throughput was not comparable: the load average went from 100 to 300 between the runs.
 
 Admission judged a request only once gRPC had gathered all of it, and gRPC gathers any number side by side. The server ran out,
-lost its incarnation, and was sent everything again. Now a caller announces a large request's size in a header, and `Intake`
+lost its incarnation, and was sent everything again. Now a caller announces a large request's size in a header, and `LargeRequestAdmission`
 refuses it unread if too many are arriving. A client also keeps at most 16 MiB in flight to a server. Not asking gRPC for the
 message until there is room would need no header, but unread calls would use up the connection's window and stall the admitted
 ones (reasoned, not built).

@@ -12,7 +12,7 @@ split log, and coordinators cannot fence. Without the file nodes' heartbeats it 
 placed. The test in `CatalogGroupTest` got no answer in 60 s.
 
 **Fix.** When the leader has not answered a client's search within 2 s, and a follower names it, the client sends its
-calls through that follower (`Contact`). A relayed call has a name of its own, so there is one hop at most, and a
+calls through that follower (`LeaderRoute`). A relayed call has a name of its own, so there is one hop at most, and a
 follower still refuses a caller that has not checked which catalog it belongs to. Such a leader cannot repair copies on
 file nodes that it cannot reach; that waits for the healing.
 

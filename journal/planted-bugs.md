@@ -8,7 +8,7 @@ There are now 34; [the latest run](review-of-changed-checks.md#the-planted-bugs)
     ./dev plant no-fence         patches a scratch copy, runs that bug's check, and succeeds if the check fails
     ./dev plant no-fence drill simulation --seed 500 --seeds 50      another check
 
-The bugs are patches in `drill/planted`; the product has no switch for any of them. `./dev test` checks that each
+The bugs are patches in `testing/drill/planted`; the product has no switch for any of them. `./dev test` checks that each
 still applies.
 
 ## The simulation

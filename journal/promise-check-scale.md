@@ -42,8 +42,8 @@ No file of chaos or of `drill witness` changed, and no limit or excuse of any dr
 | `RefusedConnectionTest`, a backlog of 5,000 too | Stricter |
 | the coordinator's tests run it on a core that can be slowed | As strict: only `BusyCoreTest` slows it |
 | `LoadTest` leaves out one flaw | As strict: that flaw is new, needs two members, and is in `TeamLoadTest` |
-| `OperationsTest`, `ReplicatorTest`, `RowCheckTest`, `AftermathTest` | The same assertions, through new types |
-| `TailPlansTest`, `SilentNodesTest`'s greetings, `LinkTest` | No fault tests. They follow changes of design that were meant |
+| `OperationsTest`, `FollowerAppenderTest`, `RowCheckTest`, `AftermathTest` | The same assertions, through new types |
+| `WalSplitPlannerTest`, `SilentNodesTest`'s greetings, `ServerBatcherTest` | No fault tests. They follow changes of design that were meant |
 
 ## The check
 

@@ -24,7 +24,7 @@ about the worst that can happen, and `twentieth`'s (1.7 GB) needs flushes to be 
 ## What we built
 
 An heir with a heap of 1 GB must write 1.7 GB to files before it serves. Fetching, indexing, sorting and writing were one
-thread. Now `TailReader` fetches ahead, and `Replay` cuts its memory into four tables, which `Spills` sorts and writes side
+thread. Now `WalTailReader` fetches ahead, and `WalReplay` cuts its memory into four tables, which `Spills` sorts and writes side
 by side. That gave about 35 files, at 1.4 s each. We did not time the single thread; four times as long would be about the
 60 s that may never be passed. The heap was nearly full at times, and held.
 

@@ -7,7 +7,7 @@ incident at a time.
   creeping, the orphans were still away after 60 s in virtual time. Even one heir creeping alone cost 32 s.
 - An heir left a splitter by four limits, of 3, 10, 13 and 20 s. If all of its splitters crept, it waited for ever, however quick its own path to storage was.
 
-**The rule now** is in `Stragglers`: give up when the work has taken a grace period plus three times what the median peer takes. Peers that are still
+**The rule now** is in `StragglerRule`: give up when the work has taken a grace period plus three times what the median peer takes. Peers that are still
 at work count with their time so far, so when all are slow nobody is late. The six durations are gone, and the grace periods come from `Timeouts`.
 
 ## Who the peers are

@@ -55,7 +55,7 @@ former limit, and the hidden one appears. It was [fixed](raising-limits.md) in `
 | change | why it is no weaker |
 |---|---|
 | `drill fleet` makes empty logs for its stand-ins. | A fence used to make them. A missing log is now an error, which `LostLogTest` checks. |
-| `RoomTest` has other thresholds. | The reserve grew and there are more levels. Every old case has its counterpart. |
+| `DiskSpaceTest` has other thresholds. | The reserve grew and there are more levels. Every old case has its counterpart. |
 | Drills excuse `STORAGE_FULL`. | Only on the table and record of the full-disk phase, which comes last. Its drop had no time limit, and now has one. |
 | `Stage` asks again when its own call is lost. | Only for two status codes, within its usual two minutes. The recorded load does not pass through it. |
 | Drills no longer make a lopsided table again. | That hid a fault in placement, which was fixed. |
@@ -65,7 +65,7 @@ former limit, and the hidden one appears. It was [fixed](raising-limits.md) in `
 | `ScannerTest` expects a wide row whole, not an error. | That is the new promise. A row that keeps changing must still end in an error. |
 | `drill failover` after its first runs | Each change made it harder: files before the fault, a late death, fewer excused evictions. The limit of 10 s and the default hold of 20 s are the same. |
 | `drill overload` after its first runs | Its targets are the same. The quiet table has its own process, so that it does not share the flooding client's pauses. A run with `--capacity` is only as good as the number given. |
-| `SmallReadTest`, `HasteTest`, and cases of `WriteTest`, `LinkTest`, `BlockCacheTest` and the coordinator's `RecoveryTest` are gone. | They live on in `ReadScopeTest`, `PeerHealthTest`, `SchedulingTest`, `LinkTest` and `SlowServersTest`. In the last, one limit fell from 30 s to 5 s. |
+| `SmallReadTest`, `HasteTest`, and cases of `WriteTest`, `ServerBatcherTest`, `BlockCacheTest` and the coordinator's `RecoveryTest` are gone. | They live on in `ReadScopeTest`, `PeerHealthTest`, `SchedulingTest`, `ServerBatcherTest` and `SlowServersTest`. In the last, one limit fell from 30 s to 5 s. |
 | Three planted bugs were planted afresh. | They are the same bugs, and are caught. |
 
 ## Do the tests of the seven known losses fail on the old code?

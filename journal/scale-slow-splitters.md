@@ -23,7 +23,7 @@ third run was stopped to free the machine, so the present rule is shown only in 
 
 It has since been replaced by [a simpler one](recovery-stragglers.md).
 
-`SplitterWatch` judges splitters against each other. The *usual* time is the median, over the others, of their last
+`SlowSplitterDetector` judges splitters against each other. The *usual* time is the median, over the others, of their last
 fetch or of one still under way.
 
 - One is left after 3 s of silence or 10 s of work, plus three times the usual. So among quick ones a lost splitter

@@ -12,7 +12,7 @@ not proven to be its whole cause.
 
 **The retry memory was quadratic for a backlog.** Outcomes were packed in runs in the order of their coming, which is the
 order of their numbers until a client retries a backlog with random delays. Then every run spans every number, and each
-change searched them all, under the shard's lock. CPU for one new change of one client, in a loop over `RetryMemory`:
+change searched them all, under the shard's lock. CPU for one new change of one client, in a loop over `DedupTable`:
 
 | outcomes remembered | in order | shuffled, before | shuffled, runs kept by number |
 |---|---|---|---|

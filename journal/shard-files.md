@@ -18,7 +18,7 @@ where it lies. LZ4 first ran as plain Java; [with the native one a merge takes f
 A delete hides no later put, whatever its timestamp, and that makes counting versions unsafe in a way that was not
 obvious. Put at time 9, delete, put at time 1, each in its own file. Merge the first and third with a limit of one
 version, and the live put is dropped in favour of the dead one. Choosing neighbours by age is not enough to prevent
-it, since after a merge the two sides' files interleave. So each compaction works out its `Reach` from the sequences in
+it, since after a merge the two sides' files interleave. So each compaction works out its `CompactionScope` from the sequences in
 the footers, and counts versions, or drops tombstones, only when that allows.
 
 A file is rewritten once the newer ones together are as large. 128 equal flushes never left more than 9 files, and

@@ -3,7 +3,7 @@
 Each survivor of a rack loss replays about 1.4 million edits of 100 bytes, in 28 shards. The cost is per edit.
 
     ./dev mvn -pl shard -am package -Dtest=ShardBenchmark -Dtest.jvm='-Xmx4g -XX:+UseCompactObjectHeaders'
-    cat shard/target/surefire-reports/*ShardBenchmark-output.txt
+    cat store/shard/target/surefire-reports/*ShardBenchmark-output.txt
 
 All figures are from one thread on a shared 32-core machine that was never quiet. Compare within a run only.
 

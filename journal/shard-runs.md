@@ -9,7 +9,7 @@ opens each inherited run with one read, and replays only the tail.
 
 **A seal has two halves.** A run leaves out versions that later edits hide, so it must wait until its last edit is
 durable. 400 seals, one after another, would wait for 400 appends. `beginSeal` only freezes, and a server begins them
-all before it finishes any. Seals never merge, so a large merge cannot delay one; `RunKeeper` merges behind, and also
+all before it finishes any. Seals never merge, so a large merge cannot delay one; `MemtableCompactor` merges behind, and also
 seals any live table of 8 MB, whether or not the log is split ahead. That was 512 KB at first, which [cost the disks](steady-disk-bytes.md).
 
 **A run's checkpoint is what replaying its edits would give.** A file carries the whole retry memory, and doing that
@@ -56,7 +56,7 @@ and none of these rules comes near: ten runs and two writes last for 65 seals, a
 alone, which bounds a merge but gives a shard with most of a log one more run for every 16 MB or more.
 
 The arithmetic flatters. In one run of `./refloat drill steady` at `2385319`, the disks took 13.3 bytes for each client
-byte, against 4.4 before splitting ahead. The table leaves out that `RunKeeper`
+byte, against 4.4 before splitting ahead. The table leaves out that `MemtableCompactor`
 sealed a busy shard up to ten times between two rounds. [That has been mended](steady-disk-bytes.md), and the rule now also
 leaves out a run that dwarfs the newer ones; the table is from before.
 

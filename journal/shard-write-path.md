@@ -41,7 +41,7 @@ or one client could push every picked timestamp of a shard to the end of time.
 The rules are in `data.proto`, and their reasons in `client-retries.md`. A bitmap of numbers would be smallest, but a
 client spreads its numbers over thousands of shards, so each shard sees few of them. Outcomes are kept in packs, as
 the step from the last number and an outcome byte. Six million outcomes behind one stalled request fit in under
-3 bytes each (`RetryMemoryTest`). The first version took 3.3, because packs closed just after their array had grown.
+3 bytes each (`DedupTableTest`). The first version took 3.3, because packs closed just after their array had grown.
 
 Every sorted file carries the shard's whole retry memory as it stood when the file was begun, rather than the outcomes
 of its own edits. A compaction then merges nothing, a shard with no cell left still has a file to hold it, and an

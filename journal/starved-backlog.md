@@ -44,6 +44,6 @@ We checked the fourth outside the store. On two cores, 500 virtual threads each 
 | alarms kept in | its longest oversleep, in two runs of 12 s |
 |---|---|
 | `ScheduledThreadPoolExecutor` | 12,344 and 3,247 ms |
-| a skip list with no lock (`AlarmQueue`) | 5 and 4 ms |
+| a skip list with no lock (`TimerQueue`) | 5 and 4 ms |
 
 The lesson is wider than alarms: **a thread that must be punctual may share no lock with virtual threads.** The heartbeat therefore also no longer measures its shards' loads itself.

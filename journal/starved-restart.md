@@ -24,7 +24,7 @@ and recorded each reply as the client saw it.
 | change | where | what we saw |
 |---|---|---|
 | A shard that refuses as absent, or whose server cannot be reached, gets one *scout*. The other requests wait in the client until the scout is taken. Shards that are opening already worked so | `Route` | In 10 s, 1,000 waiting writes are sent at most 1,050 times (`NewOwnerTest`) |
-| The backlog of an outage of over 5 s starts with 64 KB in flight, and doubles. At first it doubled with each round of answers, as TCP's slow start does; see [below](#the-long-runs) | `Lane` | See the last two rows of the next table |
+| The backlog of an outage of over 5 s starts with 64 KB in flight, and doubles. At first it doubled with each round of answers, as TCP's slow start does; see [below](#the-long-runs) | `SendQueue` | See the last two rows of the next table |
 | A table's queues on the server go by deadline, not by arrival | `FairQueue` | Nothing, by itself. We kept it, since without it the oldest request has no claim to go first |
 | The grace for a slow copy grows with the scatter between the *first two* copies, up to 1 s. The third is left out, or a node that slowed down gradually would raise its own limit | `PeerHealth` | Changes of segment in one restart fell from 44-53 to 21-24 |
 | The limits on servers, and on opening a shard, stretch up to threefold while the coordinator or the median server keeps waiting for its log or a processor | `FailureDetector` | No eviction in the 21 runs of the last row below |

@@ -13,7 +13,7 @@ The known cure (Cidon and others, 2013) is to use only a few fixed groups, calle
 
     ./dev mvn -q -pl fileservice -am test-compile && ./refloat --version
     lib=$(ls -td target/builds/*/lib | head -1)
-    ./dev java -Xmx4g -cp "fileservice/target/test-classes:$lib/*" io.refloat.fileservice.repair.CopysetStudy 10
+    ./dev java -Xmx4g -cp "files/fileservice/target/test-classes:$lib/*" io.refloat.fileservice.repair.CopysetStudy 10
 
 | copysets for each node | none | **10** | 20 | 40 |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 Every figure here is from a machine that others were using (load average 13 to 60 on 32 cores). Between two runs a few
 minutes apart, the same code differed by up to 70%. **None of the changes below has yet shown a gain in
 `./refloat bench storage`**, so they rest on the smaller experiments that are given with them.
-`Padding` and `WireBytes` were [later seen to pay](client-bystanders-and-backlog.md).
+`Preallocation` and `WireBytes` were [later seen to pay](client-bystanders-and-backlog.md).
 
 ## The benchmark, before and after
 
@@ -36,7 +36,7 @@ and processor time, in µs:
 | all zeroed beforehand | 163, 33 | 884, 57 | 1,502, 108 |
 | that, with `O_DIRECT` | 154, 26 | 1,073, 76 | 1,461, 109 |
 
-Zeroing whole segments would write every byte twice, also for bulk loads and unused spares. So `Padding` keeps zeros just
+Zeroing whole segments would write every byte twice, also for bulk loads and unused spares. So `Preallocation` keeps zeros just
 ahead, and only of appends up to 8 KiB. The catch was seen on paper: an inventory goes by a file's size, so an old disk
 with a padded tail would have passed for a longer copy. An inventory now leaves trailing zeros out.
 

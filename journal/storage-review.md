@@ -27,8 +27,8 @@ real file system leave one. (`FenceFaultsTest.aPowerCutThatLeavesAHole...`)
 
 **Ratis never syncs the directory of its log** (3.3.0, from its source). POSIX lets a power cut take a new log file
 whole, on every member at once. A follower now syncs the directory before it acknowledges, and the leader before it
-applies, only when a file has been begun (`LogNames`). The data directory's own name is synced too. No test loses a
-name for real: `LogNamesTest` checks only when the sync is made, and `strace` showed it on a lone leader.
+applies, only when a file has been begun (`RaftLogDirectorySync`). The data directory's own name is synced too. No test loses a
+name for real: `RaftLogDirectorySyncTest` checks only when the sync is made, and `strace` showed it on a lone leader.
 
 **A folder did not know whose it was.** We had feared that another catalog would delete a node's copies. That was
 mostly wrong: a catalog collects only ids of its own eras, which begin at a random one of 2^30. But a catalog that had
@@ -36,7 +36,7 @@ lost all its disks did serve, as an empty store. And the worse case was unforese
 name*, a folder's copies look surplus, and are deleted. A folder now records its node's name and its catalog's id. The
 wrong name stops the start. The wrong catalog is logged as an error and never joined, by nodes and clients alike, and
 they carry on once the right one answers. A damaged record is written anew, because one bad disk must need no human.
-(`IdentityTest`, `RepairTest.aCatalogThatLostAllItsDisks...`)
+(`FolderIdentityTest`, `RepairTest.aCatalogThatLostAllItsDisks...`)
 
 The repair throttle, the scrubber's repair, and the bounds on waiting calls, streams and unacknowledged appends had no
 tests. They have now, and needed no fix.

@@ -9,7 +9,7 @@ parties are too rare for a drill to be trusted to find them.
 ## Options
 
 One model of everything was not attempted: a single segment with two sealers already has 2.9 million states, and
-three of them multiply. So there are two, in `fileservice/src/test/spin`, and the second assumes what the first shows.
+three of them multiply. So there are two, in `files/fileservice/src/test/spin`, and the second assumes what the first shows.
 
 | model | holds | states | time |
 |---|---|---|---|

@@ -24,12 +24,12 @@ found to lose or double an acknowledged write. Each finding below has a test tha
 | A report of files that the coordinator called invalid was sent for ever, blocking all later ones and in the end all writes | the incarnation ends, and is recovered from its log | the same |
 | A batch of countless empty items got a refusal for each | one error, above 100,000 items | the same |
 | A report over 28 MB deposed the coordinator, and its sender would try each successor. Honest servers could get there: 512 compactions with keys of 4 KB | servers send about 1 MiB at a time; over 12 MiB is refused. So is an endless address in a join | both `ExcessTest`s |
-| A batch of opens could outgrow a message in the same way, and never arrive | batches are cut by size too | `OrderBookTest` |
+| A batch of opens could outgrow a message in the same way, and never arrive | batches are cut by size too | `PendingCommandsTest` |
 | A table of a million shards was accepted on any cluster, durably, whatever memory that takes | at most 10,000 for each server | coordinator `ExcessTest` |
 | Heartbeats were the one thing posted to the engine with no bound | 20,000 may wait | the same |
 | A server that answered calls but sent no heartbeats was never evicted, though it could report neither a stalled log nor a flush | evicted after 15 s, unless most are mute | `FailureDetectionTest` |
 | Terms of under 5 minutes never swept | the sweep goes by the log's clock, which runs on between terms | `GarbageTest` |
-| Dead names were kept for ever | forgotten with their recovery, 256 recoveries later | `ServersTest` |
+| Dead names were kept for ever | forgotten with their recovery, 256 recoveries later | `ServerRegistryTest` |
 | A leader that could not begin looped for ever, leaving a log each time | the runner stops with the reason after five tries | `BeginningTest` |
 
 Two things were untested and proved right: the refusal of operation 100,001, with a recovery still going through
@@ -50,7 +50,7 @@ Two things were untested and proved right: the refusal of operation 100,001, wit
 ## Left open
 
 - Replay checks that an epoch's edits have no gap, and that the edit before its first piece is no later than the latest
-  checkpoint in the shard's files (`ReplayTest`). That misses a lost first piece if a compaction has since written a
+  checkpoint in the shard's files (`WalReplayTest`). That misses a lost first piece if a compaction has since written a
   later checkpoint. A lost last piece, or only piece, is never noticed: nothing records where an epoch ended, and that
   takes new formats. No path that loses a piece was found: this is a missing second line of defence.
   (Since then, heartbeats say [how far a log must reach](storage-cluster-identity.md#a-log-that-is-missing-or-short).)

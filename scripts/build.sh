@@ -13,7 +13,7 @@ sources_checksum() (
   cd "$root"
   {
     echo "$root"
-    find pom.xml ./*/pom.xml ./*/src/main scripts "$JAVA_HOME/release" -type f -exec cksum {} + | LC_ALL=C sort
+    find pom.xml ./*/*/pom.xml ./*/*/src/main scripts "$JAVA_HOME/release" -type f -exec cksum {} + | LC_ALL=C sort
   } | cksum | cut -d ' ' -f 1
 )
 
@@ -42,13 +42,13 @@ build_in_turn() {
 gather_jars() {
   local folder=$1 module=${2:-cli}
   rm -rf "$folder" && mkdir -p "$folder"
-  if ! "$root/dev" mvn --threads 4 --projects "$module" --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
+  if ! "$root/dev" mvn --threads 4 --projects ":refloat-$module" --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
     >"$folder/maven.log" 2>&1; then
     grep -v -E '^\[INFO' "$folder/maven.log" | sed "/\[Help 1\]/,\$d"
     echo "refloat: the build failed; see $folder/maven.log"
     return 1
   fi
-  cp "$root/$module/target/refloat-$module"-*.jar "$folder/lib"
+  cp "$root"/*/"$module/target/refloat-$module"-*.jar "$folder/lib"
   rm -f "$folder"/lib/*-tests.jar # which an earlier run of the tests has left beside it
 }
 

@@ -6,7 +6,7 @@ campaigns=$root/target/fuzz
 fuzz_java() {
   "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -XX:+EnableDynamicAgentLoading -XX:+UseSerialGC -XX:-OmitStackTraceInFastThrow -Xmx1g \
-    -cp "$root/fuzz/target/test-classes:$campaigns/lib/*" "$@"
+    -cp "$root/testing/fuzz/target/test-classes:$campaigns/lib/*" "$@"
 }
 
 # [--seconds N] [--keep] [NAME...]: one campaign on each decoder, as many at once as there are processors.
@@ -22,7 +22,7 @@ fuzz() {
   done
   rm -rf "$campaigns/lib" "$campaigns"/*/failed
   mkdir -p "$campaigns"
-  if ! maven --threads 4 --projects fuzz --also-make -DskipTests -Dfuzz.lib="$campaigns/lib" package \
+  if ! maven --threads 4 --projects :refloat-fuzz --also-make -DskipTests -Dfuzz.lib="$campaigns/lib" package \
     >"$campaigns/maven.log" 2>&1; then
     grep -v -E '^\[INFO' "$campaigns/maven.log" >&2
     exit 1
@@ -59,6 +59,6 @@ campaign() {
   grep -m 1 -A 3 -E '^== Java Exception|ERROR' "$folder/log" || true
   # From now on the tests fail too, until it is cured.
   for input in "$folder"/finding-*; do
-    [[ ! -f $input ]] || { base64 <"$input" | tr -d '\n' && echo; } >>"$root/fuzz/corpus/$name.findings.txt"
+    [[ ! -f $input ]] || { base64 <"$input" | tr -d '\n' && echo; } >>"$root/testing/fuzz/corpus/$name.findings.txt"
   done
 }

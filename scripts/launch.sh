@@ -26,7 +26,7 @@ record_startup_cache() {
     certs init --dir "$folder/rehearsal/certs" >/dev/null 2>&1 || true
   "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:+UseG1GC \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:AOTCacheOutput="$folder/refloat.aot" \
-    -cp "$class_path" io.refloat.cli.Rehearsal "$folder/rehearsal" >"$folder/rehearsal.log" 2>&1 || status=$?
+    -cp "$class_path" io.refloat.cli.AotTrainingRun "$folder/rehearsal" >"$folder/rehearsal.log" 2>&1 || status=$?
   rm -rf "$folder/rehearsal"
   ((status == 0)) || echo "refloat: commands will start more slowly than they could; see $folder/rehearsal.log" >&2
   return $status

@@ -1,11 +1,11 @@
 # shellcheck shell=bash
 # Sourced by ./dev, with $root and $JAVA_HOME set. See journal/planted-bugs.md.
 #
-# A patch in drill/planted begins with a line that says what its bug is, and a line "Check: ..."
+# A patch in testing/drill/planted begins with a line that says what its bug is, and a line "Check: ..."
 # that gives the refloat command which catches it. Only the patched files are compiled, into a
 # scratch folder that goes ahead of the build on the class path.
 
-planted=$root/drill/planted
+planted=$root/testing/drill/planted
 
 list_planted() {
   local patch
@@ -19,7 +19,7 @@ check_planted() {
   local patch status=0
   for patch in "$planted"/*.patch; do
     (cd "$root" && git apply --check "$patch") && continue
-    echo "dev: drill/planted/${patch##*/} no longer applies; plant its bug afresh" >&2
+    echo "dev: testing/drill/planted/${patch##*/} no longer applies; plant its bug afresh" >&2
     status=1
   done
   return $status

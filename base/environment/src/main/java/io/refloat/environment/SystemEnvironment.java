@@ -1,0 +1,99 @@
+package io.refloat.environment;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
+
+/** The real world. */
+final class SystemEnvironment implements Environment {
+  static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
+
+  private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
+  private final TimerQueue alarms = new TimerQueue(work -> named("refloat-alarms", daemon(work)));
+
+  private final Metrics metrics;
+
+  SystemEnvironment(Metrics metrics) {
+    this.metrics = metrics;
+  }
+
+  @Override
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public Duration cpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public Alarm after(Duration delay, Runnable action) {
+    return alarms.add(TimeUnit.NANOSECONDS.convert(delay), () -> runLoudly(action));
+  }
+
+  @Override
+  public Thread start(String name, Runnable work) {
+    Thread thread = named(name, cheapThreads.newThread(work));
+    thread.start();
+    return thread;
+  }
+
+  @Override
+  public Thread startDedicated(String name, Runnable work) {
+    Thread thread = named(name, daemon(work));
+    thread.start();
+    return thread;
+  }
+
+  /** A failure must not end the thread that runs every alarm. */
+  private static void runLoudly(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      LoggerFactory.getLogger(SystemEnvironment.class).error("A scheduled action failed", e);
+    }
+  }
+
+  /** By reflection, because the client library also runs on Java 17. */
+  private static ThreadFactory virtualThreadsIfPresent() {
+    try {
+      Object builder = Thread.class.getMethod("ofVirtual").invoke(null);
+      return (ThreadFactory)
+          Class.forName("java.lang.Thread$Builder").getMethod("factory").invoke(builder);
+    } catch (ReflectiveOperationException e) {
+      return SystemEnvironment::daemon;
+    }
+  }
+
+  private static Thread daemon(Runnable work) {
+    var thread = new Thread(work);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private static Thread named(String name, Thread thread) {
+    thread.setName(name);
+    return thread;
+  }
+}

@@ -1,0 +1,110 @@
+package io.refloat.protocol;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ClientCall;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.refloat.protocol.calls.Answered;
+import io.refloat.protocol.calls.Asked;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's end of a stream that calls share. The stream has a deadline like any call, somewhat
+ * later than its first call's, and takes further calls only while that leaves them their whole
+ * timeout. So no call needs a timer, and gRPC frees whatever waits at either end for a silent peer.
+ */
+final class ClientCallMux extends ClientCall.Listener<Answered> {
+  /**
+   * A timeout may be longer by one part in this many, which is also how long a stream takes calls.
+   * With hundreds of servers, a client makes only a few calls a second on each stream.
+   */
+  private static final int LEEWAY = 2;
+
+  private final ClientCall<Asked, Answered> call;
+  private final Deadline deadline;
+  private final Map<Long, CompletableFuture<ByteString>> unanswered = new ConcurrentHashMap<>();
+
+  // Guarded by this, as is sending.
+  private long asked;
+  private boolean retired;
+  private @Nullable Status failure;
+
+  private ClientCallMux(ClientCall<Asked, Answered> call, Deadline deadline) {
+    this.call = call;
+    this.deadline = deadline;
+  }
+
+  /** The deadline of a stream that is opened now for calls with this timeout. */
+  static Deadline deadlineFor(Duration timeout) {
+    return Deadline.after(withLeeway(timeout), TimeUnit.NANOSECONDS);
+  }
+
+  /** Starts {@code call}, which has {@code deadline}. */
+  static ClientCallMux open(ClientCall<Asked, Answered> call, Deadline deadline) {
+    var stream = new ClientCallMux(call, deadline);
+    call.start(stream, new Metadata());
+    call.request(Integer.MAX_VALUE);
+    return stream;
+  }
+
+  /** Like {@link #ask}, but gives null, and sends nothing, if the call needs another stream. */
+  synchronized @Nullable CompletableFuture<ByteString> tryAsk(
+      ByteString request, Duration timeout) {
+    long left = deadline.timeRemaining(TimeUnit.NANOSECONDS);
+    boolean suits = left >= timeout.toNanos() && left <= withLeeway(timeout);
+    return suits && !retired && failure == null ? ask(request) : null;
+  }
+
+  /** Sends a request. Not for a stream that has been retired. */
+  synchronized CompletableFuture<ByteString> ask(ByteString request) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure.asRuntimeException());
+    }
+    var reply = new CompletableFuture<ByteString>();
+    unanswered.put(++asked, reply);
+    call.sendMessage(Asked.newBuilder().setNumber(asked).setRequest(request).build());
+    return reply;
+  }
+
+  /** Takes no more calls, and ends once those that it has are answered. Called at most once. */
+  synchronized void retire() {
+    retired = true;
+    call.halfClose();
+  }
+
+  @Override
+  public void onMessage(Answered answer) {
+    CompletableFuture<ByteString> reply = unanswered.remove(answer.getNumber());
+    if (reply == null) {
+      return;
+    }
+    if (answer.getCode() == Status.Code.OK.value()) {
+      reply.complete(answer.getReply());
+    } else {
+      Status status =
+          Status.fromCodeValue(answer.getCode()).withDescription(answer.getDescription());
+      reply.completeExceptionally(status.asRuntimeException());
+    }
+  }
+
+  /** A stream that never connected has carried nothing, so its failure is true of every call. */
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    Status why = GrpcNetwork.failureOf(status);
+    synchronized (this) {
+      failure = why;
+    }
+    unanswered.values().forEach(reply -> reply.completeExceptionally(why.asRuntimeException()));
+    unanswered.clear();
+  }
+
+  private static long withLeeway(Duration timeout) {
+    return timeout.toNanos() + timeout.toNanos() / LEEWAY;
+  }
+}

@@ -1,0 +1,421 @@
+package io.refloat.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
+import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import io.grpc.util.MutableHandlerRegistry;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.paths.PeerPaths;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.ProcessCredentials;
+import io.refloat.protocol.security.TlsCredentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
+public final class GrpcNetwork implements Network {
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_CALLS_PER_CONNECTION = 16_384;
+  private static final Duration KEEP_ALIVE = Duration.ofSeconds(10);
+
+  private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private final Optional<TlsCredentials> tls;
+  private final Metrics metrics;
+  private final ClusterGuard guard = new ClusterGuard();
+  private final PeerPaths paths;
+  private volatile Set<Address> controlPeers = Set.of();
+  private volatile boolean portHasOwnLoops;
+  private volatile boolean offersToRelay;
+
+  /** With the {@link ProcessCredentials}, and no metrics. */
+  public GrpcNetwork() {
+    this(ProcessCredentials.get(), Metrics.NONE);
+  }
+
+  /** With credentials every connection, in or out, is mutual TLS, and roles are enforced. */
+  public GrpcNetwork(Optional<TlsCredentials> tls, Metrics metrics) {
+    this.tls = tls;
+    this.metrics = metrics;
+    paths = new PeerPaths(this::openChannel, Timeouts.DEFAULT, metrics);
+  }
+
+  /** The channel to a peer, for streams. */
+  public Channel channel(Address to) {
+    return peer(to).channel;
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> stream(Address to, MethodDescriptor<Q, R> method) {
+    return peer(to).newCall(method, CallOptions.DEFAULT);
+  }
+
+  private Peer peer(Address address) {
+    return peers.computeIfAbsent(address, it -> new Peer(paths.to(it)));
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return Network.withoutThrowing(() -> send(to, method, request, timeout));
+  }
+
+  private <Q, R> CompletableFuture<R> send(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    if (!CallStreams.mayShare(method)
+        || !(request instanceof MessageLite)
+        || LargeRequestAdmission.isLarge(request)) {
+      return callAlone(peer(to), method, request, timeout);
+    }
+    return peer(to)
+        .ask(method, CallStreams.encode(request), timeout)
+        .thenApply(reply -> CallStreams.decode(method.getResponseMarshaller(), reply));
+  }
+
+  private static <Q, R> CompletableFuture<R> callAlone(
+      Peer peer, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    ClientCall<Q, R> call = peer.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    var reply = new CompletableFuture<R>();
+    call.start(new ReplyListener<>(reply), LargeRequestAdmission.announce(request));
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    reply.whenComplete(
+        (value, failure) -> {
+          // gRPC would go on sending a request that has been refused, with its retries queued
+          // behind.
+          if (reply.isCancelled() || (failure != null && LargeRequestAdmission.isLarge(request))) {
+            call.cancel("abandoned by the caller", null);
+          }
+        });
+    return reply;
+  }
+
+  @Override
+  public Listener listen(Address address, Routes routes) {
+    return listen(address, routes, List.of());
+  }
+
+  @Override
+  public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+    var memory = new RequestMemory(Runtime.getRuntime().maxMemory());
+    List<ServerServiceDefinition> services =
+        Stream.concat(streaming.stream(), Stream.of(paths.service()))
+            .map(service -> RequestScreen.guardService(service, memory))
+            .map(paths::notingIntroductions)
+            .toList();
+    Server server =
+        serverFor(address, UnaryOperator.identity())
+            .intercept(guard)
+            .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
+            .addServices(services)
+            .fallbackHandlerRegistry(registryOf(routes, memory))
+            .build();
+    return start(server, address, Duration.ZERO);
+  }
+
+  /**
+   * Serves another system's protocol, with the same TLS, roles and limit on connections as every
+   * port. The services must not block, and must bound their own memory, for which {@code tracer}
+   * sees every call's bytes as they arrive. Such callers cannot retry safely, so closing lets their
+   * calls end first.
+   */
+  public Listener listenForForeignCallers(
+      Address address, List<ServerServiceDefinition> services, ServerStreamTracer.Factory tracer) {
+    Server server =
+        serverFor(address, it -> Negotiators.preparing(it, ForeignResets::watch))
+            .addStreamTracerFactory(tracer)
+            .addServices(services)
+            .build();
+    return start(server, address, Timeouts.DEFAULT.call());
+  }
+
+  private static Listener start(Server server, Address address, Duration draining) {
+    try {
+      server.start();
+    } catch (IOException e) {
+      Throwable why = Objects.requireNonNullElse(e.getCause(), e);
+      throw new UncheckedIOException("cannot listen on " + address + ": " + why.getMessage(), e);
+    }
+    return new GrpcListener(new Address(address.host(), server.getPort()), server, draining);
+  }
+
+  private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {
+    NettyServerBuilder port =
+        guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
+    if (portHasOwnLoops) {
+      port.bossEventLoopGroup(EventLoops.Port.GROUP)
+          .workerEventLoopGroup(EventLoops.Port.GROUP)
+          .channelType(EventLoops.Port.SOCKET);
+    }
+    return port.directExecutor()
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+        .permitKeepAliveWithoutCalls(true)
+        .permitKeepAliveTime(1, TimeUnit.SECONDS);
+  }
+
+  private NettyServerBuilder guardedServerFor(
+      InetSocketAddress address, UnaryOperator<ProtocolNegotiator> wrap) {
+    var limit = ConnectionLimit.forHeap(MAX_CALLS_PER_CONNECTION);
+    if (tls.isEmpty()) {
+      return NettyServerBuilder.forAddress(
+          address, limit.around(wrap.apply(InternalProtocolNegotiators.serverPlaintext())));
+    }
+    ServerCredentials credentials = limit.around(wrap.apply(Negotiators.forServing(tls.get())));
+    var control = new AccessControl(metrics);
+    return NettyServerBuilder.forAddress(address, credentials)
+        .addTransportFilter(control)
+        .intercept(control);
+  }
+
+  /**
+   * Gives the connections to {@code peers} a thread of their own, so that a heartbeat never waits
+   * behind a flood of requests. Called before the first call to any of them.
+   */
+  public void useControlLoopFor(List<Address> peers) {
+    controlPeers = Set.copyOf(peers);
+  }
+
+  /** So that a flood of requests never delays a call that this process makes, such as an append. */
+  public void usePortLoops() {
+    portHasOwnLoops = true;
+  }
+
+  /** Offers the nodes that this one calls to relay for them. Called before the first call. */
+  public void offerToRelayAt(Address own) {
+    paths.introduceAs(own);
+    offersToRelay = true;
+  }
+
+  @Override
+  public void keepRelays(List<Address> earlier, Consumer<List<Address>> onChange) {
+    paths.keepRelays(earlier, onChange);
+  }
+
+  @Override
+  public boolean offersToRelay() {
+    return offersToRelay;
+  }
+
+  private ManagedChannel openChannel(Address socket, Address peer) {
+    NettyChannelBuilder builder = channelFor(socket, tls);
+    if (controlPeers.contains(peer)) {
+      builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
+    }
+    builder
+        .directExecutor()
+        // A second delivery could be applied although the first was refused.
+        .disableRetry()
+        .intercept(guard.callsTo(peer), paths.introducing())
+        .disableServiceConfigLookUp()
+        .proxyDetector(target -> null)
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+        // The handshake has no time limit of its own, and no call exists until it has ended.
+        .keepAliveWithoutCalls(true)
+        .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
+    return NameWatch.build(socket.host(), builder::addTransportFilter, builder::build);
+  }
+
+  private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {
+    if (tls.isEmpty()) {
+      return NettyChannelBuilder.forAddress(
+          address.host(), address.port(), InsecureChannelCredentials.create());
+    }
+    ChannelCredentials credentials = Negotiators.forCalling(tls.get());
+    return NettyChannelBuilder.forAddress(address.host(), address.port(), credentials)
+        .overrideAuthority(TlsCredentials.NODE_HOST_NAME);
+  }
+
+  @Override
+  public CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    return paths.askOthersAbout(refusing);
+  }
+
+  @Override
+  public void bindTo(long clusterId) {
+    guard.bindTo(clusterId);
+  }
+
+  @Override
+  public long cluster() {
+    return guard.cluster();
+  }
+
+  @Override
+  public void refuseUntilBound() {
+    guard.refuseUntilBound();
+  }
+
+  @Override
+  public void close() {
+    paths.close();
+  }
+
+  /** A connection that closes under a write is UNKNOWN to gRPC, and as broken as any to us. */
+  static Status failureOf(Status status) {
+    if (status.getCode() == Status.Code.UNKNOWN && status.getCause() instanceof IOException) {
+      return Status.UNAVAILABLE
+          .withDescription(status.getDescription())
+          .withCause(status.getCause());
+    }
+    return status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
+  }
+
+  private MutableHandlerRegistry registryOf(Routes routes, RequestMemory memory) {
+    var services = new HashMap<String, ServerServiceDefinition.Builder>();
+    for (Routes.Route<?, ?> route : routes.all()) {
+      String service = Objects.requireNonNull(route.method().getServiceName());
+      addTo(
+          services.computeIfAbsent(service, ServerServiceDefinition::builder),
+          CallMeter.around(route, metrics),
+          memory);
+    }
+    var registry = new MutableHandlerRegistry();
+    services
+        .values()
+        .forEach(service -> registry.addService(paths.notingIntroductions(service.build())));
+    return registry;
+  }
+
+  private static <Q, R> void addTo(
+      ServerServiceDefinition.Builder service, Routes.Route<Q, R> route, RequestMemory memory) {
+    RequestScreen<Q> screen = route.screen(memory);
+    ServerCallHandler<Screened<Q>, R> handler =
+        ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller));
+    service.addMethod(
+        screen.guard(route.method()), new LargeRequestAdmission<>(handler, route.arrivingBytes()));
+    if (CallStreams.mayShare(route.method())) {
+      var twin = CallStreams.twinOf(route.method());
+      service.addMethod(
+          RequestScreen.of(twin, memory).guard(twin),
+          (call, headers) -> new ServerCallMux<>(call, route, screen));
+    }
+  }
+
+  /** gRPC parses a unary call's request just before this, so none that is screened is dropped. */
+  private static <Q, R> void answer(
+      Routes.Route<Q, R> route, Screened<Q> request, StreamObserver<R> caller) {
+    CompletableFuture<R> answered = route.answerScreened(request);
+    CompletableFuture<Boolean> sent = StreamGuard.track(answered);
+    // With a handler set, answering a caller who has left is ignored rather than thrown.
+    ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> sent.complete(true));
+    ((ServerCallStreamObserver<R>) caller).setOnCloseHandler(() -> sent.complete(true));
+    StreamGuard.unlessGone(answered, sent)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                caller.onError(route.statusOf(failure).asRuntimeException());
+              } else {
+                caller.onNext(reply);
+                caller.onCompleted();
+              }
+            });
+  }
+
+  private static final class Peer {
+    final Channel channel;
+    private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
+
+    Peer(Channel channel) {
+      this.channel = channel;
+    }
+
+    <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+      // A call made while answering another must not inherit its deadline or end with it.
+      Context answering = Context.ROOT.attach();
+      try {
+        return channel.newCall(method, options);
+      } finally {
+        Context.ROOT.detach(answering);
+      }
+    }
+
+    CompletableFuture<ByteString> ask(
+        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
+      CompletableFuture<ByteString> reply =
+          current == null ? null : current.tryAsk(request, timeout);
+      return reply == null ? askOnNewStream(method, request, timeout) : reply;
+    }
+
+    private CompletableFuture<ByteString> askOnNewStream(
+        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      Deadline deadline = ClientCallMux.deadlineFor(timeout);
+      var options = CallOptions.DEFAULT.withDeadline(deadline);
+      var stream = ClientCallMux.open(newCall(CallStreams.twinOf(method), options), deadline);
+      CompletableFuture<ByteString> reply = stream.ask(request);
+      ClientCallMux replaced = streamsByMethod.put(method.getFullMethodName(), stream);
+      if (replaced != null) {
+        replaced.retire();
+      }
+      return reply;
+    }
+  }
+
+  private static final class ReplyListener<R> extends ClientCall.Listener<R> {
+    private final CompletableFuture<R> reply;
+    private @Nullable R message;
+
+    ReplyListener(CompletableFuture<R> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void onMessage(R message) {
+      this.message = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (status.isOk() && message != null) {
+        reply.complete(message);
+      } else {
+        reply.completeExceptionally(failureOf(status).asRuntimeException());
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.refloat.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** All calls here share one connection, so the server sees them in order. */
+class LargeRequestAdmissionTest {
+  private static final int ROOM_BYTES = 1 << 20;
+  private static final WriteRequest SMALL = requestOf(100);
+  private static final WriteRequest LARGE = requestOf(2 * ROOM_BYTES);
+  private static final WriteRequest FINDS_NO_ROOM = requestOf(ROOM_BYTES);
+
+  @AutoClose private final GrpcNetwork network = new GrpcNetwork();
+
+  @AutoClose
+  private final Network.Listener server =
+      network.listen(
+          new Address("127.0.0.1", 0),
+          new Routes()
+              .add(DataGrpc.getWriteMethod(), ROOM_BYTES, LargeRequestAdmissionTest::answer));
+
+  @Test
+  void requestsLargerThanTheRoomGetInOneAfterAnother() {
+    for (int i = 0; i < 3; i++) {
+      assertThat(send(LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aLargeRequestIsRefusedWhileOthersAreArrivingAndASmallOneIsNot() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    ClientCall<WriteRequest, WriteReply> unfinished =
+        network.channel(server.address()).newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT);
+    unfinished.start(new ClientCall.Listener<>() {}, LargeRequestAdmission.announce(LARGE));
+
+    assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(send(SMALL)).isEqualTo(Status.Code.OK);
+
+    unfinished.cancel("its sender has left", null);
+    assertThat(send(LARGE)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void anAnnouncementThatNoBytesFollowKeepsNoOtherConnectionOut() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    network
+        .channel(server.address())
+        .newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT)
+        .start(new ClientCall.Listener<>() {}, LargeRequestAdmission.announce(LARGE));
+    assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+
+    try (var other = new GrpcNetwork()) {
+      assertThat(send(other, LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aRequestThatHasStalledKeepsNoOtherConnectionOutForLong() {
+    var endless =
+        DataGrpc.getWriteMethod().toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING);
+    var stalled = network.channel(server.address()).newCall(endless.build(), CallOptions.DEFAULT);
+    stalled.start(new ClientCall.Listener<>() {}, LargeRequestAdmission.announce(LARGE));
+    stalled.sendMessage(LARGE);
+    await().until(() -> send(LARGE) == Status.Code.RESOURCE_EXHAUSTED);
+
+    try (var other = new GrpcNetwork()) {
+      await().until(() -> send(other, LARGE) == Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused() {
+    try (var unlucky = new GrpcNetwork()) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () ->
+                  send(unlucky, FINDS_NO_ROOM) == Status.Code.RESOURCE_EXHAUSTED
+                      && send(LARGE) == Status.Code.RESOURCE_EXHAUSTED);
+
+      assertThat(send(SMALL)).isEqualTo(Status.Code.OK);
+      assertThat(send(unlucky, LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void nobodyMakesWayForAConnectionThatOnlyItsOwnAnnouncementsKeepOut() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    network
+        .channel(server.address())
+        .newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT)
+        .start(new ClientCall.Listener<>() {}, LargeRequestAdmission.announce(LARGE));
+
+    try (var other = new GrpcNetwork()) {
+      long began = System.nanoTime();
+      while (System.nanoTime() - began < Duration.ofSeconds(3).toNanos()) {
+        assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(send(other, LARGE)).isEqualTo(Status.Code.OK);
+      }
+    }
+  }
+
+  private static CompletableFuture<WriteReply> answer(WriteRequest request) {
+    if (request.equals(FINDS_NO_ROOM)) {
+      throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+    }
+    return completedFuture(WriteReply.getDefaultInstance());
+  }
+
+  private Status.Code send(WriteRequest request) {
+    return send(network, request);
+  }
+
+  private Status.Code send(GrpcNetwork from, WriteRequest request) {
+    return from.call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
+        .handle((reply, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure))
+        .join()
+        .getCode();
+  }
+
+  private static WriteRequest requestOf(int bytes) {
+    return WriteRequest.newBuilder()
+        .addChanges(Change.newBuilder().setRow(ByteString.copyFrom(new byte[bytes])))
+        .build();
+  }
+}

@@ -1,0 +1,114 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
+final class Request {
+  final RequestKind kind;
+  final String table;
+  final byte[] row;
+  final Message body;
+  final int bytes;
+  final SendQueue.Key laneKey;
+  final CompletableFuture<Message> result = new CompletableFuture<>();
+
+  long number;
+  long stamp;
+  long admittedNanos;
+
+  /** When its timeout began: at its admission, or for a scan with the read that it is part of. */
+  long beganNanos;
+
+  boolean ended;
+  boolean abandoned;
+
+  /** What the map showed just before it was admitted. */
+  @Nullable ShardRoute foreseen;
+
+  /** Where it is listed, to be sent on when that shard changes. Null while the map is unknown. */
+  @Nullable ShardRoute route;
+
+  /** Where it was listed at its latest attempt. */
+  @Nullable ShardRoute triedOn;
+
+  RequestList.@Nullable Place placeInRoute;
+  RequestList.@Nullable Place placeInOutstanding;
+
+  /** The attempt that counts. Earlier ones may still succeed, but their refusals are ignored. */
+  @Nullable Attempt attempt;
+
+  /** Attempts that were sent, and have been neither answered nor lost. */
+  int inFlight;
+
+  /** Attempts that were sent and are not known to have changed nothing. */
+  int inDoubt;
+
+  /** Since its shard last changed. */
+  int failures;
+
+  String lastTrouble = "no server answered";
+
+  Request(RequestKind kind, String table, ByteString row, Message body) {
+    this.kind = kind;
+    this.table = table;
+    this.row = row.toByteArray();
+    this.body = body;
+    this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
+    boolean readsRow = body instanceof Change change && readsRow(change);
+    this.laneKey = new SendQueue.Key(kind, table, readsRow, bytes >= Limits.BULKY_REQUEST_BYTES);
+  }
+
+  static Request scan(String table, ScanRequest scan, long beganNanos) {
+    var request = new Request(RequestKind.SCAN, table, scan.getRange().getStart(), scan);
+    request.beganNanos = beganNanos;
+    if (scan.hasAfter()) {
+      request.lastTrouble = "only a part of a large row has come";
+    }
+    return request;
+  }
+
+  static List<Request> writes(String table, List<Change> changes) {
+    return changes.stream()
+        .map(each -> new Request(RequestKind.WRITE, table, each.getRow(), each))
+        .toList();
+  }
+
+  static List<CompletableFuture<Outcome>> outcomesOf(List<Request> writes) {
+    return writes.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
+  }
+
+  /** Runs an action at an event. Once all requests have ended, the event no longer holds them. */
+  static void unlessEnded(List<Request> requests, CompletableFuture<?> event, Runnable action) {
+    var ended = requests.stream().map(each -> each.result).toArray(CompletableFuture<?>[]::new);
+    event.runAfterEither(
+        CompletableFuture.allOf(ended),
+        () -> {
+          if (event.isDone()) {
+            action.run();
+          }
+        });
+  }
+
+  private static boolean readsRow(Change change) {
+    boolean reads = change.hasCondition();
+    for (int i = 0; i < change.getMutationsCount(); i++) {
+      Mutation mutation = change.getMutations(i);
+      reads |= mutation.hasIncrement() || mutation.hasPutNewest() || mutation.hasReadTimestamp();
+      reads |= mutation.getPut().getInPlace();
+    }
+    return reads;
+  }
+
+  boolean mayHaveApplied() {
+    return kind == RequestKind.WRITE && inDoubt > 0;
+  }
+}

@@ -1,0 +1,182 @@
+package io.refloat.client.routing;
+
+import static io.refloat.protocol.Limits.CALL_TIMEOUT;
+
+import com.google.protobuf.Message;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The three kinds of request, and how a batch of each goes on the wire. */
+enum RequestKind {
+  /**
+   * A call passes through a dozen stages, each on one thread. Several short ones overlap there, and
+   * answer their callers a few at a time; one of thousands would make a convoy of them all.
+   */
+  WRITE(512, 256),
+  GET(256, 32),
+  SCAN(1, 64);
+
+  final int maxBatch;
+
+  /** Of one lane, that the server has said nothing of yet. */
+  final int maxCalls;
+
+  RequestKind(int maxBatch, int maxCalls) {
+    this.maxCalls = maxCalls;
+    this.maxBatch = maxBatch;
+  }
+
+  /** What a server said about one attempt. */
+  record Answer(Refusal refusal, Message reply) {}
+
+  /**
+   * Attempts that travel together, and what the client says of itself with them.
+   *
+   * @param timeout of each request, from when it began
+   */
+  record Batch(
+      Address server,
+      long clientId,
+      long finishedBelow,
+      int outstanding,
+      long nowNanos,
+      Duration timeout,
+      List<Attempt> attempts) {
+    /** A change may have come with a shorter timeout of its own. */
+    int timeoutMillis(Attempt attempt) {
+      long nanos = timeout.toNanos();
+      if (attempt.request.body instanceof Change change && change.getTimeoutMillis() > 0) {
+        nanos = Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(change.getTimeoutMillis()));
+      }
+      long left = TimeUnit.NANOSECONDS.toMillis(nanos - (nowNanos - attempt.request.beganNanos));
+      return (int) Math.min(Math.max(left, 1), Integer.MAX_VALUE);
+    }
+  }
+
+  /**
+   * A reply, or one part of it.
+   *
+   * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
+   */
+  record Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {}
+
+  CompletableFuture<Reply> send(Network network, Batch batch) {
+    Message request =
+        switch (this) {
+          case WRITE -> write(batch);
+          case GET -> read(batch);
+          case SCAN -> scan(batch);
+        };
+    return call(network, batch.server(), request);
+  }
+
+  /** Asks for the next part of a reply. */
+  CompletableFuture<Reply> redeem(Network network, Address server, long ticket) {
+    Message request =
+        switch (this) {
+          case WRITE -> WriteRequest.newBuilder().setTicket(ticket).build();
+          case GET -> ReadRequest.newBuilder().setTicket(ticket).build();
+          case SCAN -> ScanRequest.newBuilder().setTicket(ticket).build();
+        };
+    return call(network, server, request);
+  }
+
+  /** The timeout is only for a lost message: a change of owner is learned from the map. */
+  private CompletableFuture<Reply> call(Network network, Address server, Message request) {
+    return switch (this) {
+      case WRITE ->
+          network
+              .call(server, DataGrpc.getWriteMethod(), (WriteRequest) request, CALL_TIMEOUT)
+              .thenApply(RequestKind::replyOf);
+      case GET ->
+          network
+              .call(server, DataGrpc.getReadMethod(), (ReadRequest) request, CALL_TIMEOUT)
+              .thenApply(RequestKind::replyOf);
+      case SCAN ->
+          network
+              .call(server, DataGrpc.getScanMethod(), (ScanRequest) request, CALL_TIMEOUT)
+              .thenApply(RequestKind::replyOf);
+    };
+  }
+
+  private static WriteRequest write(Batch batch) {
+    var request =
+        WriteRequest.newBuilder()
+            .setClientId(batch.clientId())
+            .setFinishedBelow(batch.finishedBelow())
+            .setAcceptsParts(true)
+            .setOutstanding(batch.outstanding());
+    for (Attempt attempt : batch.attempts()) {
+      request.addChanges(
+          ((Change) attempt.request.body)
+              .toBuilder()
+                  .setShardId(attempt.shardId)
+                  .setNumber(attempt.request.number)
+                  .setStamp(attempt.stamp)
+                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
+    }
+    return request.build();
+  }
+
+  private static Reply replyOf(WriteReply reply) {
+    return new Reply(
+        answers(reply.getOutcomesList(), Outcome::getRefusal),
+        reply.getProgress(),
+        TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()));
+  }
+
+  private static Reply replyOf(ReadReply reply) {
+    return new Reply(answers(reply.getResultsList(), Got::getRefusal), reply.getProgress(), 0);
+  }
+
+  private static Reply replyOf(ScanReply reply) {
+    boolean ready = reply.getProgress().getTicket() == 0;
+    List<Answer> page = ready ? List.of(new Answer(reply.getRefusal(), reply)) : List.of();
+    return new Reply(page, reply.getProgress(), 0);
+  }
+
+  private static ReadRequest read(Batch batch) {
+    var request = ReadRequest.newBuilder().setAcceptsParts(true);
+    for (Attempt attempt : batch.attempts()) {
+      request.addGets(
+          ((Get) attempt.request.body)
+              .toBuilder()
+                  .setShardId(attempt.shardId)
+                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
+    }
+    return request.build();
+  }
+
+  private static ScanRequest scan(Batch batch) {
+    Attempt only = batch.attempts().get(0);
+    return ((ScanRequest) only.request.body)
+        .toBuilder()
+            .setShardId(only.shardId)
+            .setAcceptsParts(true)
+            .setTimeoutMillis(batch.timeoutMillis(only))
+            .build();
+  }
+
+  private static <M extends Message> List<Answer> answers(
+      List<M> replies, Function<M, Refusal> refusalOf) {
+    return replies.stream().map(reply -> new Answer(refusalOf.apply(reply), reply)).toList();
+  }
+}

@@ -1,0 +1,233 @@
+package io.refloat.fileservice.catalog;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.fileservice.catalog.raft.CatalogLeadership;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.CatalogWire;
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.Usage;
+import io.refloat.fileservice.copysets.CopysetPlanner;
+import io.refloat.fileservice.repair.Repair;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.ListLostReply;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeHeartbeatReply;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.NodesRequest;
+import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.ReplaceMemberReply;
+import io.refloat.protocol.files.ReplaceMemberRequest;
+import io.refloat.protocol.files.group.BeginEra;
+import io.refloat.protocol.files.group.Command;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the leader does for one term, beside keeping the log: liveness, eras, members and repair.
+ */
+final class CatalogLeader implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(CatalogLeader.class);
+  private static final Duration ERA = Duration.ofMinutes(5);
+
+  /** A new catalog's era is drawn from below this, which leaves ten thousand years above. */
+  private static final int FIRST_ERAS = 1 << 30;
+
+  private final CatalogLeadership leadership;
+  private final Address self;
+  private final Duration patience;
+  private final Environment environment;
+  private final NodeLiveness liveness;
+  private final NodeChangeFeed news;
+  private final Repair repair;
+  private final List<Metrics.Gauge> gauges;
+  private volatile boolean closed;
+
+  CatalogLeader(
+      CatalogLeadership leadership,
+      CatalogSettings settings,
+      Network network,
+      Environment environment) {
+    this.leadership = leadership;
+    this.self = settings.address();
+    this.patience = settings.timeouts().storageOutage();
+    this.environment = environment;
+    this.liveness = new NodeLiveness(leadership, settings.timeouts());
+    this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
+    this.repair =
+        new Repair(
+            leadership,
+            self,
+            settings.replaceAfter(),
+            CopysetPlanner.USUAL_COPYSETS_PER_NODE,
+            settings.timeouts(),
+            network,
+            environment);
+    this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
+    environment.start("catalog-leader", this::tickUntilClosed);
+  }
+
+  boolean isReady() {
+    return leadership.holds() && leadership.state().namespace().era() > 0;
+  }
+
+  int catalogId() {
+    return leadership.state().namespace().firstEra();
+  }
+
+  MessageLite write(Command.Builder command)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return environment.await(leadership.submit(command), patience);
+  }
+
+  CatalogState confirmedState() throws InterruptedException, ExecutionException, TimeoutException {
+    environment.await(leadership.confirm(), patience);
+    return leadership.state();
+  }
+
+  NodeHeartbeatReply heartbeat(NodeHeartbeat heartbeat)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    NodeRecord node = CatalogWire.from(heartbeat.getNode());
+    if (heartbeat.getCatalog() != catalogId()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "file node %s belongs to catalog %d, and this is catalog %d"
+                  .formatted(node.name(), heartbeat.getCatalog(), catalogId()))
+          .asRuntimeException();
+    }
+    Optional<Address> namesake = liveness.namesakeOf(node);
+    if (namesake.isPresent()) {
+      return NodeHeartbeatReply.newBuilder().setNamesake(namesake.get().toString()).build();
+    }
+    environment.await(liveness.heard(node), patience);
+    heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
+    return NodeHeartbeatReply.newBuilder()
+        .setRepair(leadership.state().repairPolicy().toProto())
+        .build();
+  }
+
+  NodesReply nodes(NodesRequest request, Duration wait)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    news.await(request, wait);
+    confirmedState();
+    return news.replyTo(request);
+  }
+
+  CatalogStatus status() throws InterruptedException, ExecutionException, TimeoutException {
+    var answers = new LinkedHashMap<Address, CompletableFuture<Boolean>>();
+    leadership.roster().everyone().forEach(member -> answers.put(member, hasJoined(member)));
+    var status = CatalogStatus.newBuilder();
+    for (var answer : answers.entrySet()) {
+      status
+          .addMembersBuilder()
+          .setAddress(answer.getKey().toString())
+          .setLeader(answer.getKey().equals(self))
+          .setAlive(environment.await(answer.getValue(), patience));
+    }
+    CatalogState state = confirmedState();
+    for (NodeRecord node : state.nodes().all()) {
+      Usage usage = state.namespace().usageOf(node.name());
+      status.addFileNodes(CatalogWire.of(node));
+      status.addUsageBuilder().setCopies(usage.copies()).setBytes(usage.bytes());
+    }
+    Repair.Progress progress = environment.await(repair.progress(), patience);
+    return status
+        .setNames(state.namespace().size())
+        .setUnderReplicated(progress.missing().segments())
+        .setRepair(repair.describe(progress.missing()))
+        .setSurveying(progress.surveying())
+        .build();
+  }
+
+  ListLostReply listLost(String after, int limit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    confirmedState();
+    return repair.listLost(after, limit);
+  }
+
+  RepairSettings setRepair(RepairSettings change)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    write(Command.newBuilder().setSetRepair(change));
+    log.info("The operator has set {}", leadership.state().repairPolicy());
+    return repair.settings();
+  }
+
+  ReplaceMemberReply replace(ReplaceMemberRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Address leaving = Address.parse(request.getOldMember());
+    Address joining = Address.parse(request.getNewMember());
+    List<Address> before = leadership.roster().members();
+    List<Address> after = before.stream().map(m -> m.equals(leaving) ? joining : m).toList();
+    if (before.size() == 1) {
+      throw new IllegalArgumentException("the only member of a catalog cannot be replaced");
+    }
+    if (before.contains(leaving) == before.contains(joining)) {
+      throw new IllegalArgumentException(
+          "the old member must be one of %s, and the new one must not".formatted(before));
+    }
+    if (before.contains(leaving)) {
+      requireRunning(joining);
+    }
+    // A repeated request changes nothing here, but still waits for the first to be committed.
+    environment.await(leadership.changeMembers(before, after), patience);
+    return ReplaceMemberReply.getDefaultInstance();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    gauges.forEach(Metrics.Gauge::remove);
+    news.close();
+    repair.close();
+  }
+
+  private void requireRunning(Address member) throws InterruptedException, TimeoutException {
+    try {
+      environment.await(leadership.termOf(member), patience);
+    } catch (ExecutionException e) {
+      Status refusal = Status.fromThrowable(e);
+      if (refusal.getCode() == Status.Code.INVALID_ARGUMENT) {
+        throw new IllegalArgumentException(refusal.getDescription(), e);
+      }
+      throw new TimeoutException("no catalog member is running at " + member);
+    }
+  }
+
+  private CompletableFuture<Boolean> hasJoined(Address member) {
+    return leadership.termOf(member).handle((term, failure) -> failure == null);
+  }
+
+  private void tickUntilClosed() {
+    try {
+      long eraNanos = environment.nanos();
+      for (long ticks = 1; !closed; ticks++) {
+        int era = leadership.state().namespace().era();
+        if (era == 0 || environment.since(eraNanos).compareTo(ERA) >= 0) {
+          eraNanos = environment.nanos();
+          int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
+          var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
+          leadership.submit(Command.newBuilder().setBeginEra(begin));
+        }
+        environment.sleep(NodeLiveness.TICK);
+        liveness.tick();
+        news.tick();
+        if (ticks % NodeLiveness.TICKS_A_SECOND == 0) {
+          repair.secondHasPassed();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.refloat.fileservice.catalog;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.client.LeaderRoute;
+import io.refloat.fileservice.catalog.raft.CatalogLeadership;
+import io.refloat.fileservice.catalog.raft.GroupView;
+import io.refloat.fileservice.catalog.raft.RaftMember.Duties;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.CatalogWire;
+import io.refloat.fileservice.folder.FolderFormat;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.AdvanceGenerationReply;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.GenerationReply;
+import io.refloat.protocol.files.GenerationRequest;
+import io.refloat.protocol.files.ListReply;
+import io.refloat.protocol.files.ListRequest;
+import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LocateRequest;
+import io.refloat.protocol.files.LookupFilesReply;
+import io.refloat.protocol.files.LookupFilesRequest;
+import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.RetireReply;
+import io.refloat.protocol.files.group.Command;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the catalog's clients while this member leads. Otherwise it turns them away, unless they
+ * ask it to relay a call to the leader.
+ */
+public final class CatalogService {
+  private static final int MAX_LISTED = 10_000;
+  private static final int MAX_WAIT_MILLIS = 2_000;
+
+  private final GroupView member;
+  private final CatalogSettings settings;
+  private final Network network;
+  private final Environment environment;
+  private final LongPolls untilLeading;
+  private volatile @Nullable CatalogLeader current;
+
+  public CatalogService(
+      GroupView member, CatalogSettings settings, Network network, Environment environment) {
+    this.member = member;
+    this.settings = settings;
+    this.network = network;
+    this.environment = environment;
+    this.untilLeading = new LongPolls(environment);
+  }
+
+  /** Does a leader's work, and serves clients, until the result is closed. */
+  public Duties lead(CatalogLeadership leadership) {
+    var leader = new CatalogLeader(leadership, settings, network, environment);
+    current = leader;
+    untilLeading.release();
+    return () -> {
+      current = null;
+      leader.close();
+    };
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(CatalogAdminGrpc.getLocateMethod(), this::locateOnceLeading);
+    addRelay(routes, CatalogAdminGrpc.getLocateMethod());
+    add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
+    add(routes, CatalogAdminGrpc.getReplaceMethod(), CatalogLeader::replace);
+    add(routes, CatalogAdminGrpc.getSetRepairMethod(), CatalogLeader::setRepair);
+    write(
+        routes, CatalogAdminGrpc.getRetireMethod(), Command.Builder::setRetire, RetireReply.class);
+    add(routes, CatalogGrpc.getHeartbeatMethod(), CatalogLeader::heartbeat);
+    add(
+        routes,
+        CatalogGrpc.getNodesMethod(),
+        (leader, request) -> leader.nodes(request, waitOf(request.getWaitMillis())));
+
+    read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
+    read(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
+    read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
+    add(
+        routes,
+        CatalogGrpc.getListLostMethod(),
+        (leader, request) -> leader.listLost(request.getAfter(), limitOf(request)));
+    read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
+
+    write(
+        routes,
+        CatalogGrpc.getCommitFileMethod(),
+        Command.Builder::setCommitFile,
+        OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getCreateLogMethod(),
+        Command.Builder::setCreateLog,
+        OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getAddSegmentsMethod(),
+        Command.Builder::setAddSegments,
+        OutcomeReply.class);
+    write(routes, CatalogGrpc.getFenceMethod(), Command.Builder::setFence, EntryReply.class);
+    write(routes, CatalogGrpc.getSealMethod(), Command.Builder::setSeal, EntryReply.class);
+    write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
+    write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getAdvanceGenerationMethod(),
+        Command.Builder::setAdvanceGeneration,
+        AdvanceGenerationReply.class);
+  }
+
+  private <Q, R> void write(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      BiFunction<Command.Builder, Q, Command.Builder> asCommand,
+      Class<R> replyType) {
+    add(
+        routes,
+        method,
+        (leader, request) ->
+            replyType.cast(leader.write(asCommand.apply(Command.newBuilder(), request))));
+  }
+
+  private <Q, R> void read(
+      Routes routes, MethodDescriptor<Q, R> method, BiFunction<CatalogState, Q, R> query) {
+    add(routes, method, (leader, request) -> query.apply(leader.confirmedState(), request));
+  }
+
+  private <Q, R> void add(Routes routes, MethodDescriptor<Q, R> method, Handler<Q, R> handler) {
+    addRelay(routes, method);
+    routes.addBlocking(
+        method,
+        environment,
+        request -> {
+          CatalogLeader leader = ready();
+          if (leader == null) {
+            throw Status.UNAVAILABLE.withDescription("not the leader").asRuntimeException();
+          }
+          try {
+            return handler.handle(leader, request);
+          } catch (TimeoutException e) {
+            throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+          }
+        });
+  }
+
+  private <Q, R> void addRelay(Routes routes, MethodDescriptor<Q, R> method) {
+    routes.add(
+        LeaderRoute.relayed(method),
+        request -> {
+          Address leader =
+              member
+                  .leader()
+                  .orElseThrow(
+                      Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
+          return network.call(leader, method, request, settings.timeouts().call());
+        });
+  }
+
+  boolean isLeading() {
+    return ready() != null;
+  }
+
+  private @Nullable CatalogLeader ready() {
+    CatalogLeader leader = current;
+    return leader != null && leader.isReady() ? leader : null;
+  }
+
+  private CompletableFuture<LocateReply> locateOnceLeading(LocateRequest request) {
+    if (request.getWaitMillis() == 0) {
+      return CompletableFuture.completedFuture(locate());
+    }
+    // Held first and looked at afterwards, so that no release falls in between.
+    CompletableFuture<Void> over = untilLeading.hold(waitOf(request.getWaitMillis()));
+    if (current != null) {
+      over.complete(null);
+    }
+    return over.thenApply(_ -> locate());
+  }
+
+  private static Duration waitOf(int unsignedMillis) {
+    return Duration.ofMillis(Math.min(Integer.toUnsignedLong(unsignedMillis), MAX_WAIT_MILLIS));
+  }
+
+  private LocateReply locate() {
+    Optional<String> obstacle = member.obstacle();
+    if (obstacle.isPresent()) {
+      throw Status.FAILED_PRECONDITION.withDescription(obstacle.get()).asRuntimeException();
+    }
+    CatalogLeader leader = ready();
+    return LocateReply.newBuilder()
+        .setTerm(member.term())
+        .setFormat(FolderFormat.CURRENT)
+        .setLeading(leader != null)
+        .setCatalog(leader == null ? member.catalogId() : leader.catalogId())
+        .setLeader(member.leader().map(Address::toString).orElse(""))
+        .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())
+        .build();
+  }
+
+  private static EntryReply lookup(CatalogState state, LookupRequest request) {
+    return CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(request.getPath())));
+  }
+
+  private static LookupFilesReply lookupFiles(CatalogState state, LookupFilesRequest request) {
+    if (request.getPathsCount() > MAX_LISTED) {
+      throw new IllegalArgumentException(
+          "at most " + MAX_LISTED + " names are looked up at a time");
+    }
+    var reply = LookupFilesReply.newBuilder();
+    for (String path : request.getPathsList()) {
+      EntryReply entry = CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(path)));
+      reply.addEntries(entry.hasFile() ? entry : CatalogWire.replyWith(null));
+    }
+    return reply.build();
+  }
+
+  private static int limitOf(ListRequest request) {
+    if (request.getLimit() < 0 || request.getLimit() > MAX_LISTED) {
+      throw new IllegalArgumentException("at most " + MAX_LISTED + " names are listed at a time");
+    }
+    return request.getLimit();
+  }
+
+  private static ListReply list(CatalogState state, ListRequest request) {
+    var reply = ListReply.newBuilder();
+    state
+        .namespace()
+        .list(request.getPrefix(), request.getAfter(), limitOf(request))
+        .forEach(entry -> reply.addPaths(entry.getKey()));
+    return reply.build();
+  }
+
+  private static GenerationReply generation(CatalogState state, GenerationRequest request) {
+    return GenerationReply.newBuilder().setValue(state.generation(request.getCounter())).build();
+  }
+
+  private interface Handler<Q, R> {
+    R handle(CatalogLeader leader, Q request)
+        throws InterruptedException, ExecutionException, TimeoutException;
+  }
+}

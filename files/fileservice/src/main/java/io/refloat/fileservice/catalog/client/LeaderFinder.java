@@ -1,0 +1,217 @@
+package io.refloat.fileservice.catalog.client;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.folder.FolderFormat;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.WrongClusterException;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LocateRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client's belief about who leads the catalog. It asks all members at once, so a silent one
+ * delays nothing, and all of the client's calls share the one search. It follows one catalog for
+ * life: any other would take our files for absent.
+ *
+ * <p>A leader that its followers hear is never replaced, though no client may reach it. While it
+ * does not answer us, one of those followers stands in for it.
+ */
+final class LeaderFinder {
+  private static final Logger log = LoggerFactory.getLogger(LeaderFinder.class);
+  private static final Duration PATIENCE = LocateThrottle.HOLD.plusSeconds(1);
+
+  /** So that a client has heard of a new member before it needs it. */
+  private static final Duration REFRESH_EVERY = Duration.ofSeconds(5);
+
+  private final Network network;
+  private final Environment environment;
+  private final List<Address> seeds;
+  private final Map<Address, LocateThrottle> inquiries = new HashMap<>();
+  private final Set<Signal> watchers = new LinkedHashSet<>();
+  private List<Address> learned = List.of();
+  private int catalog;
+  private @Nullable String wrongCatalog;
+  private final Map<Address, String> cannotJoin = new LinkedHashMap<>();
+  private long term;
+  private @Nullable LeaderRoute leader;
+  private long lastSearchNanos;
+
+  LeaderFinder(Network network, Environment environment, List<Address> seeds, int catalog) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("the address of at least one catalog member is needed");
+    }
+    this.catalog = catalog;
+    this.network = network;
+    this.environment = environment;
+    this.seeds = List.copyOf(seeds);
+    this.lastSearchNanos = environment.nanos();
+  }
+
+  @Nullable LeaderRoute leader() {
+    ask(beginRefresh());
+    synchronized (this) {
+      return leader;
+    }
+  }
+
+  /** The catalog's id; unknown only if it was not given and no leader has been found. */
+  synchronized int catalog() {
+    return catalog;
+  }
+
+  /** What to tell the user, if another catalog answers in place of ours or a member cannot join. */
+  synchronized Optional<String> obstacle() {
+    return Optional.ofNullable(wrongCatalog).or(() -> cannotJoin.values().stream().findFirst());
+  }
+
+  synchronized boolean knowsOtherThan(LeaderRoute contact) {
+    return leader != null && !leader.equals(contact);
+  }
+
+  synchronized void doubt(Address member) {
+    if (leader != null && leader.member().equals(member)) {
+      leader = null;
+    }
+  }
+
+  /** Raises {@code news} whenever another leader is believed in, until {@link #stopTelling}. */
+  synchronized void tell(Signal news) {
+    watchers.add(news);
+  }
+
+  synchronized void stopTelling(Signal news) {
+    watchers.remove(news);
+  }
+
+  /** Asks who leads, of every member that may be asked again. Never blocks. */
+  void search() {
+    ask(beginInquiries(members()));
+  }
+
+  private void ask(Map<Address, Duration> holds) {
+    holds.forEach(
+        (member, hold) ->
+            network
+                .call(
+                    member,
+                    CatalogAdminGrpc.getLocateMethod(),
+                    LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
+                    PATIENCE)
+                .whenComplete((reply, failure) -> heard(member, reply, failure)));
+  }
+
+  synchronized void learnOf(Address member) {
+    learned = Stream.concat(learned.stream(), Stream.of(member)).distinct().toList();
+  }
+
+  synchronized Set<Address> members() {
+    var all = new LinkedHashSet<>(seeds);
+    all.addAll(learned);
+    return all;
+  }
+
+  /** The leader knows every member, so nobody else is asked. */
+  private synchronized Map<Address, Duration> beginRefresh() {
+    return leader == null || environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) < 0
+        ? Map.of()
+        : beginInquiries(Set.of(leader.member()));
+  }
+
+  /** The members to ask now, and how long each may hold the call. */
+  private synchronized Map<Address, Duration> beginInquiries(Set<Address> members) {
+    lastSearchNanos = environment.nanos();
+    var holds = new LinkedHashMap<Address, Duration>();
+    for (Address member : members) {
+      LocateThrottle inquiry = inquiryAt(member);
+      if (inquiry.isDue(leader != null && leader.member().equals(member))) {
+        holds.put(member, inquiry.begin());
+      }
+    }
+    return holds;
+  }
+
+  private synchronized LocateThrottle inquiryAt(Address member) {
+    return inquiries.computeIfAbsent(member, _ -> new LocateThrottle(environment));
+  }
+
+  private synchronized void heard(
+      Address member, @Nullable LocateReply reply, @Nullable Throwable failure) {
+    WrongClusterException.messageIn(failure).ifPresent(why -> wrongCatalog = why);
+    inquiryAt(member).end(reply != null);
+    cannotJoin.remove(member);
+    if (reply == null) {
+      Status status = Status.fromThrowable(failure);
+      if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+        cannotJoin.put(member, String.valueOf(status.getDescription()));
+      }
+      return;
+    }
+    if (reply.getFormat() != 0 && reply.getFormat() != FolderFormat.CURRENT) {
+      // Servers and coordinators have no folder that would stop them from writing ours into it.
+      cannotJoin.put(member, FolderFormat.refusalOf("the catalog at " + member, reply.getFormat()));
+      doubt(member);
+      return;
+    }
+    boolean serves = reply.getLeading() || isNeededAsRelay(reply);
+    if (serves && !acceptsCatalog(member, reply.getCatalog())) {
+      doubt(member);
+      return;
+    }
+    // A deposed leader may not know it yet, and is believed only for want of a better.
+    if (reply.getTerm() < term && leader != null) {
+      return;
+    }
+    if (serves || (leader == null && reply.getTerm() >= term)) {
+      learned = reply.getMembersList().stream().map(Address::parse).toList();
+    }
+    if (serves) {
+      term = reply.getTerm();
+      believeIn(new LeaderRoute(member, !reply.getLeading()));
+    }
+  }
+
+  private synchronized void believeIn(LeaderRoute contact) {
+    if (!contact.equals(leader)) {
+      leader = contact;
+      watchers.forEach(Signal::raise);
+    }
+  }
+
+  private synchronized boolean isNeededAsRelay(LocateReply follower) {
+    return (leader == null || inquiryAt(leader.member()).isUnanswered())
+        && follower.getCatalog() != CatalogClient.ANY_CATALOG
+        && !follower.getLeader().isEmpty()
+        && inquiryAt(Address.parse(follower.getLeader())).isUnanswered();
+  }
+
+  private synchronized boolean acceptsCatalog(Address member, int theirs) {
+    if (catalog == CatalogClient.ANY_CATALOG || catalog == theirs) {
+      catalog = theirs;
+      wrongCatalog = null;
+      return true;
+    }
+    if (wrongCatalog == null) {
+      wrongCatalog =
+          ("%s leads catalog %d, but this process belongs to catalog %d and will not use it. Correct"
+                  + " the catalog's addresses, or if it has lost all of its disks, restore them")
+              .formatted(member, theirs, catalog);
+      log.error("{}", wrongCatalog);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,32 @@
+package io.refloat.fileservice.catalog.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Changes to files that survive a power cut once the call has returned. */
+final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Syncs a file, or the names in a directory. */
+  static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(to.resolveSibling("."));
+  }
+
+  static void replace(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling("draft");
+    Files.write(draft, content);
+    sync(draft);
+    rename(draft, file);
+  }
+}

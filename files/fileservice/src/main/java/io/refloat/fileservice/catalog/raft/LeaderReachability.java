@@ -1,0 +1,59 @@
+package io.refloat.fileservice.catalog.raft;
+
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Finds out whether a leader can be called. All of Raft's traffic goes out from the leader, so one
+ * behind a firewall would lead for ever and serve nobody. So its followers call it back, and it
+ * gives way to a majority that answers it and yet never calls. Thread-safe.
+ */
+final class LeaderReachability {
+  private static final long EVERY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long PATIENCE_NANOS = 4 * EVERY_NANOS;
+
+  /** The first and the last of a follower's answers in a row since it last called. */
+  private record Answers(long firstNanos, long lastNanos) {}
+
+  private final Map<Address, Answers> uncalled = new HashMap<>();
+  private long nextCallNanos;
+
+  LeaderReachability(long nowNanos) {
+    nextCallNanos = nowNanos;
+  }
+
+  /** Whether a follower is to call its leader now. */
+  synchronized boolean takeTurn(long nowNanos) {
+    boolean due = nowNanos - nextCallNanos >= 0;
+    nextCallNanos = due ? nowNanos + EVERY_NANOS : nextCallNanos;
+    return due;
+  }
+
+  synchronized void calledBy(Address follower) {
+    uncalled.remove(follower);
+  }
+
+  /** A call may take {@code slack}, and a longer silence ends a row of answers. */
+  synchronized void answered(Address follower, long nowNanos, Duration slack) {
+    Answers before = uncalled.get(follower);
+    boolean inARow = before != null && nowNanos - before.lastNanos <= slack.toNanos();
+    uncalled.put(
+        follower, new Answers(before != null && inARow ? before.firstNanos : nowNanos, nowNanos));
+  }
+
+  /** It stays true for {@code slack} of silence, in which those followers elect another. */
+  synchronized boolean majorityCannotCall(List<Address> members, long nowNanos, Duration slack) {
+    long count =
+        members.stream()
+            .filter(uncalled::containsKey)
+            .map(member -> Objects.requireNonNull(uncalled.get(member)))
+            .filter(it -> nowNanos - it.lastNanos <= slack.toNanos())
+            .filter(it -> it.lastNanos - it.firstNanos > PATIENCE_NANOS + slack.toNanos())
+            .count();
+    return count > members.size() / 2;
+  }
+}

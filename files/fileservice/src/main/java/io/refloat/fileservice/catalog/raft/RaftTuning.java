@@ -1,0 +1,121 @@
+package io.refloat.fileservice.catalog.raft;
+
+import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.state.CatalogChange;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class RaftTuning {
+  private static final int BYTES_PER_ENTRY = 32;
+
+  private RaftTuning() {}
+
+  static RaftProperties of(RaftFolder folder, int members, int snapshotEvery) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(folder.root().toFile()));
+    // Our calls are idempotent, so Ratis need not remember their replies.
+    RetryCache.setExpiryTime(properties, millis(1000));
+    RaftServerConfigKeys.setStagingTimeout(properties, millis(10_000));
+    tuneElections(properties, members);
+    tuneLog(properties, snapshotEvery);
+    return properties;
+  }
+
+  /**
+   * Makes a division that has yet to start go by {@code timeout}. Ratis asks its properties anew at
+   * each use, but has no way to give it others, hence the reflection.
+   */
+  static void follow(ElectionTimeout timeout, RaftServer.Division division) {
+    try {
+      field(division, "divisionProperties")
+          .set(division, new Adaptive(timeout, division.properties()));
+      // The first election has fixed timeouts of its own, and is the one on the coldest JVM.
+      ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this version of Ratis keeps its timeouts elsewhere", e);
+    }
+  }
+
+  private static Field field(RaftServer.Division division, String name)
+      throws NoSuchFieldException {
+    Field field = division.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  /** Each wait is drawn from up to here, so that candidates seldom stand at the same moment. */
+  private static TimeDuration upperBound(Duration timeout) {
+    return millis(timeout.toMillis() * 9 / 5);
+  }
+
+  private static void tuneElections(RaftProperties properties, int members) {
+    // A member that stalls cannot depose a leader whom the others still hear, because it must win
+    // a trial vote first.
+    Rpc.setTimeoutMin(properties, millis(ElectionTimeout.SHORTEST.toMillis()));
+    Rpc.setTimeoutMax(properties, upperBound(ElectionTimeout.SHORTEST));
+    if (members == 1) {
+      Rpc.setFirstElectionTimeoutMin(properties, millis(10));
+      Rpc.setFirstElectionTimeoutMax(properties, millis(20));
+    }
+    // A deposed leader may hold the only log that can win, so it must not sit out for ten seconds.
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(1000));
+    // By default, a pause of a minute closes the server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+  }
+
+  private static void tuneLog(RaftProperties properties, int snapshotEvery) {
+    // Otherwise each commit is followed by one more entry, and one more sync.
+    Log.setLogMetadataEnabled(properties, false);
+    Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(2L * CatalogChange.MAX_COMMAND_BYTES));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(3L * CatalogChange.MAX_COMMAND_BYTES));
+    // Only whole files are purged, so several must fit between two snapshots.
+    long fileBytes = Math.clamp((long) snapshotEvery * BYTES_PER_ENTRY, 4 << 10, 4 << 20);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(fileBytes));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(fileBytes, 1 << 20)));
+    Log.setPurgeGap(properties, 1);
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private record Adaptive(ElectionTimeout timeout, DivisionProperties fixed)
+      implements DivisionProperties {
+    @Override
+    public TimeDuration minRpcTimeout() {
+      return millis(timeout.current().toMillis());
+    }
+
+    @Override
+    public TimeDuration maxRpcTimeout() {
+      return upperBound(timeout.current());
+    }
+
+    @Override
+    public TimeDuration rpcSleepTime() {
+      return fixed.rpcSleepTime();
+    }
+
+    @Override
+    public TimeDuration rpcSlownessTimeout() {
+      return fixed.rpcSlownessTimeout();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.refloat.fileservice.catalog.raft;
+
+import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.MemberDiskStatus;
+import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.disk.RaftFolder.Contents;
+import io.refloat.fileservice.catalog.disk.RaftPosition;
+import io.refloat.fileservice.catalog.raft.RejoinQuorum.Verdict;
+import io.refloat.protocol.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a disk fit for Raft, which assumes that a member never forgets a vote or an entry. No new
+ * process can tell an old disk from its own, so this comes before every start of Ratis.
+ */
+final class Rejoin {
+  private static final Logger log = LoggerFactory.getLogger(Rejoin.class);
+
+  /**
+   * One would do, since a {@link VoteNonce} stops a silent candidate of any term. The rest is for a
+   * candidate of an older build, which shows none.
+   */
+  private static final long TERM_MARGIN = 1000;
+
+  private final MemberDisk disk;
+  private final Peers peers;
+  private final BooleanSupplier cancelled;
+
+  /** Kept from one attempt to the next, so that a member that cannot join forces one election. */
+  private long newTerm;
+
+  /** Drawn with {@link #newTerm}, and tells the others that they have seen this rejoin before. */
+  private long id;
+
+  private boolean lastCopyFailed;
+
+  /** Null until this process has run Ratis. */
+  private @Nullable VoteHighWatermark promised;
+
+  Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
+    this.disk = disk;
+    this.peers = peers;
+    this.cancelled = cancelled;
+  }
+
+  void remember(VoteHighWatermark latest) {
+    promised = latest;
+  }
+
+  /** One attempt. Its failure says what the member is waiting for. */
+  void attempt() throws IOException, InterruptedException {
+    RejoinQuorum census = takeCensus(newTerm);
+    if (newTerm == 0 && census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
+      // Those heard move to a new term, and only then say where their logs end. After that the
+      // silent member can no longer complete a majority with anything that we have forgotten.
+      newTerm = census.highestTerm() + TERM_MARGIN;
+      id = peers.environment().secureRandom().nextLong();
+      census = takeCensus(newTerm);
+    }
+    MemberDiskStatus own = disk.standing();
+    if (census.verdict() == Verdict.TOO_FEW_ANSWERS && promised != null && promised.isKeptBy(own)) {
+      disk.raiseTerm(promised.term());
+    } else {
+      requireEnough(census);
+      catchUpWith(census);
+    }
+    newTerm = 0;
+  }
+
+  private void catchUpWith(RejoinQuorum census) throws IOException {
+    MemberDiskStatus own = disk.standing();
+    if (own.last().isBehind(census.furthest())) {
+      copyFromAny(sourcesBestFirst(census), census.furthest(), census.highestTerm());
+    } else if (own.remembers()) {
+      disk.raiseTerm(census.highestTerm());
+    } else {
+      RaftFolder empty = disk.newDraft();
+      disk.adopt(empty, empty.recover(false), census.highestTerm());
+    }
+  }
+
+  /** Replaces our files by those of the first source whose log reaches {@code needed}. */
+  void copyFromAny(List<Address> sources, RaftPosition needed, long term) throws IOException {
+    var failures = new ArrayList<String>();
+    for (Address source : sources) {
+      try {
+        RaftFolder draft = disk.newDraft();
+        // Our own snapshot, which may have gone bad since it was inspected, could be what failed.
+        new FolderCopy(peers, source, draft, cancelled)
+            .run(lastCopyFailed ? null : disk.snapshot());
+        Contents copied = draft.recover(false);
+        if (!copied.last().isBehind(needed)) {
+          disk.adopt(draft, copied, term);
+          lastCopyFailed = false;
+          log.info("{} has copied the catalog from {}", peers.self(), source);
+          return;
+        }
+        failures.add(source + " is behind");
+      } catch (IOException e) {
+        failures.add(source + ": " + e.getMessage());
+        lastCopyFailed = true;
+      }
+    }
+    throw new IOException("cannot copy the catalog: " + String.join("; ", failures));
+  }
+
+  /** Asks everyone that we know of, and everyone whom their answers name. */
+  private RejoinQuorum takeCensus(long raiseTermTo) throws InterruptedException {
+    var asked = new HashSet<Address>();
+    var heard = new HashMap<Address, MemberDiskStatus>();
+    var census = new RejoinQuorum(peers.self(), disk.standing(), heard);
+    for (List<Address> next = peers.others(); !next.isEmpty(); ) {
+      asked.addAll(next);
+      heard.putAll(peers.describe(next, raiseTermTo, id));
+      next = census.silent().stream().filter(member -> !asked.contains(member)).toList();
+    }
+    return census;
+  }
+
+  private static void requireEnough(RejoinQuorum census) throws IOException {
+    switch (census.verdict()) {
+      case COMPLETE, OVERLAPS_EVERY_MAJORITY -> {}
+      case TOO_FEW_ANSWERS ->
+          throw new IOException(
+              ("its disk may be an old one, so it waits for more of %s to answer; if one is gone for"
+                      + " good, start it with an empty disk")
+                  .formatted(census.silent()));
+      case DIFFERENT_MEMBERS ->
+          throw new IOException("the members of a new catalog were started with different lists");
+      case TOO_MANY_DISKS_LOST ->
+          throw new IOException(
+              "most members have an empty or damaged disk, so changes may be lost; restore one");
+    }
+  }
+
+  private static List<Address> sourcesBestFirst(RejoinQuorum census) {
+    return census.others().entrySet().stream()
+        .filter(member -> member.getValue().remembers())
+        .sorted(Map.Entry.comparingByValue(Comparator.comparing(MemberDiskStatus::last).reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

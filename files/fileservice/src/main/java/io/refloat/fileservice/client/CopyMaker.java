@@ -1,0 +1,296 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.CompletionQueue.Answer;
+import io.refloat.fileservice.client.OpenSegment.Grant;
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.CreateReply;
+import io.refloat.protocol.files.CreateRequest;
+import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.Source;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Makes copies on file nodes, and passes over those that are slow. Thread-safe. */
+final class CopyMaker {
+  private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 8 << 20;
+
+  private final Environment environment;
+  private final NodeDirectory nodes;
+  private final CopyPlacement placement;
+
+  CopyMaker(NodeDirectory nodes) {
+    this.environment = nodes.environment();
+    this.nodes = nodes;
+    this.placement = new CopyPlacement(nodes);
+  }
+
+  /** What a new segment is for. */
+  enum Purpose {
+    FILE,
+    LOG,
+    /** A log can do without it, so it fails rather than wait for a straggler. */
+    REFUGE
+  }
+
+  /** A new, empty segment on nodes that {@code allowed} accepts; or {@code UNAVAILABLE}. */
+  OpenSegment create(Purpose purpose, Predicate<FileNodeInfo> allowed) {
+    return new Creation(nodes.newId(), purpose, allowed).run();
+  }
+
+  /**
+   * Has other nodes fetch a segment from {@code holders} until three have it, or two for a seal,
+   * and returns them all. Settles for two rather than wait for a suspect; what is not {@linkplain
+   * CopyPlacement#isDurable durable} is {@code UNAVAILABLE}.
+   */
+  List<FileNodeInfo> spread(
+      SegmentId segment, long length, List<FileNodeInfo> holders, boolean forSeal) {
+    int wanted = forSeal ? CopyPlacement.MIN_COPIES : CopyPlacement.COPIES;
+    var all = new ArrayList<>(holders);
+    var tried = new HashSet<FileNodeInfo>();
+    while (all.size() < wanted || !isDurable(all)) {
+      boolean desperate = !isDurable(all);
+      Optional<FileNodeInfo> target =
+          placement.next(
+              all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)));
+      if (target.isEmpty() || (desperate && !helps(target.get(), all))) {
+        break;
+      }
+      tried.add(target.get());
+      if (fetch(target.get(), segment, length, all, forSeal)) {
+        all.add(target.get());
+      }
+    }
+    if (!isDurable(all)) {
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          "cannot get segment " + segment + " onto two file nodes in two racks");
+    }
+    return all;
+  }
+
+  boolean isDurable(List<FileNodeInfo> holders) {
+    return placement.isDurable(holders);
+  }
+
+  private boolean helps(FileNodeInfo target, List<FileNodeInfo> holders) {
+    return isDurable(Stream.concat(holders.stream(), Stream.of(target)).toList());
+  }
+
+  /** Frees the room of a segment that will never be registered. What this misses expires. */
+  void discard(OpenSegment segment) {
+    for (FileNodeInfo node : segment.nodes()) {
+      var request =
+          DeleteCopiesRequest.newBuilder().setNode(node.name()).addSegments(segment.id().toProto());
+      nodes.call(node, CopiesGrpc.getDeleteMethod(), request.build(), nodes.timeouts().diskCall());
+    }
+  }
+
+  private boolean fetch(
+      FileNodeInfo target,
+      SegmentId segment,
+      long length,
+      List<FileNodeInfo> holders,
+      boolean forSeal) {
+    var request =
+        FetchRequest.newBuilder()
+            .setNode(target.name())
+            .setSegment(segment.toProto())
+            .setLength(length)
+            .setForSeal(forSeal)
+            .setUrgent(true);
+    holders.forEach(
+        node ->
+            request.addSources(
+                Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
+    // A fetch may rightly take long, so first make sure that anyone is there.
+    Duration timeout = nodes.timeouts().call().plusSeconds(length / SLOWEST_FETCH_BYTES_PER_SECOND);
+    return succeeds(
+            target, nodes.ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY)))
+        && succeeds(
+            target, nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
+  }
+
+  private <R> boolean succeeds(FileNodeInfo node, CompletableFuture<R> call) {
+    var answers = new CompletionQueue<FileNodeInfo, R>(environment);
+    answers.expect(node, call);
+    boolean succeeded = answers.next().reply() != null;
+    if (!succeeded) {
+      nodes.health().suspect(node);
+    }
+    return succeeded;
+  }
+
+  private record Ask(FileNodeInfo node, int repeat) {}
+
+  /** Asks three nodes at once, and a further one for each that fails or falls behind the others. */
+  private final class Creation {
+    private final SegmentId id;
+    private final Purpose purpose;
+    private final Predicate<FileNodeInfo> allowed;
+    private final long startNanos = environment.nanos();
+    private final CompletionQueue<Ask, CreateReply> answers = new CompletionQueue<>(environment);
+    private final Set<String> asked = new HashSet<>();
+    private final Set<String> refused = new HashSet<>();
+    private final List<FileNodeInfo> countedOn = new ArrayList<>();
+    private final List<Grant> grants = new ArrayList<>();
+    private Duration quickest = Duration.ZERO;
+    private int repeats;
+
+    /** The failure of a repeat is no news, or it would put off the next repeat. */
+    private long newsNanos = startNanos;
+
+    Creation(SegmentId id, Purpose purpose, Predicate<FileNodeInfo> allowed) {
+      this.id = id;
+      this.purpose = purpose;
+      this.allowed = allowed;
+    }
+
+    OpenSegment run() {
+      if (CopyPlacement.Spread.of(placement.candidates(allowed)).copies()
+          >= CopyPlacement.MIN_COPIES) {
+        gather();
+      }
+      var segment = new OpenSegment(id, List.copyOf(grants), environment.nanos());
+      if (grants.size() < CopyPlacement.MIN_COPIES) {
+        discard(segment);
+        throw new StorageException(
+            Reason.UNAVAILABLE, "fewer than two file nodes are alive and have room");
+      }
+      if (needsAnotherRack()) {
+        discard(segment);
+        throw new StorageException(Reason.UNAVAILABLE, "only one rack's file nodes answered");
+      }
+      return segment;
+    }
+
+    /**
+     * Such a segment would go with its rack, and then its log could never be fenced. Even a cluster
+     * that may write in one rack does not while it hears from the other.
+     */
+    private boolean needsAnotherRack() {
+      List<FileNodeInfo> granted = grants.stream().map(Grant::node).toList();
+      Stream<FileNodeInfo> heard = placement.candidates(allowed.and(node -> !nodes.isSilent(node)));
+      return CopyPlacement.Spread.of(granted).racks() == 1
+          && (!isDurable(granted) || CopyPlacement.Spread.of(heard).racks() > 1);
+    }
+
+    private void gather() {
+      for (askMore(); grants.size() < CopyPlacement.COPIES && !answers.isExhausted(); askMore()) {
+        Optional<Answer<Ask, CreateReply>> answer =
+            answers.next(patience().minus(environment.since(newsNanos)));
+        if (answer.isPresent()) {
+          take(answer.get());
+        } else if (countedOn.isEmpty()
+            && ((grants.size() >= CopyPlacement.MIN_COPIES && !needsAnotherRack())
+                || purpose == Purpose.REFUGE)) {
+          return;
+        } else {
+          if (grants.isEmpty() || countedOn.isEmpty()) {
+            askAgain();
+          }
+          newsNanos = environment.nanos();
+          countedOn.forEach(nodes.health()::suspect);
+          countedOn.clear();
+        }
+      }
+    }
+
+    private Duration patience() {
+      if (grants.isEmpty()) {
+        return nodes.timeouts().late();
+      }
+      // Counted from the last news, since a node that replaces a straggler is asked late.
+      Cost cost = countedOn.isEmpty() ? Cost.WHOLE_COPY : Cost.NEW_SEGMENT;
+      return nodes.health().limit(quickest, cost).minus(quickest);
+    }
+
+    private void askMore() {
+      while (grants.size() + countedOn.size() < CopyPlacement.COPIES) {
+        List<FileNodeInfo> chosen =
+            Stream.concat(grants.stream().map(Grant::node), countedOn.stream()).toList();
+        Predicate<FileNodeInfo> unasked = allowed.and(node -> !asked.contains(node.name()));
+        Optional<FileNodeInfo> next =
+            placement
+                .next(chosen, unasked)
+                .or(
+                    () ->
+                        purpose != Purpose.FILE
+                            ? placement.lastResort(chosen, unasked)
+                            : Optional.empty());
+        if (next.isEmpty()) {
+          return;
+        }
+        FileNodeInfo node = next.get();
+        asked.add(node.name());
+        countedOn.add(node);
+        ask(new Ask(node, 0));
+      }
+    }
+
+    /**
+     * When nobody answers, or nobody is left to turn to, a call that was lost must not cost its
+     * whole timeout. A node that is only slow refuses the repeat, since it has the copy, and its
+     * first answer still counts. Those that refused may be back by now, and get another turn.
+     */
+    private void askAgain() {
+      repeats++;
+      if (environment.since(startNanos).compareTo(nodes.timeouts().diskCall()) < 0) {
+        asked.removeAll(refused);
+        refused.clear();
+      }
+      answers.awaited().stream()
+          .filter(first -> first.repeat == 0 && !hasGranted(first.node))
+          .forEach(first -> ask(new Ask(first.node, repeats)));
+    }
+
+    private void ask(Ask ask) {
+      var request =
+          CreateRequest.newBuilder()
+              .setNode(ask.node.name())
+              .setSegment(id.toProto())
+              .setForLog(purpose != Purpose.FILE);
+      Duration timeout = ask.repeat == 0 ? nodes.timeouts().diskCall() : nodes.timeouts().late();
+      answers.expect(
+          ask, nodes.call(ask.node, CopiesGrpc.getCreateMethod(), request.build(), timeout));
+    }
+
+    private boolean hasGranted(FileNodeInfo node) {
+      return grants.stream().anyMatch(grant -> grant.node().equals(node));
+    }
+
+    private void take(Answer<Ask, CreateReply> answer) {
+      FileNodeInfo node = answer.from().node;
+      CreateReply reply = answer.reply();
+      if (hasGranted(node) || (reply == null && answer.from().repeat > 0)) {
+        return;
+      }
+      newsNanos = environment.nanos();
+      countedOn.remove(node);
+      if (reply == null) {
+        refused.add(node.name());
+        nodes.health().suspect(node);
+        return;
+      }
+      if (grants.isEmpty()) {
+        quickest = environment.since(startNanos);
+      }
+      if (purpose != Purpose.FILE) {
+        nodes.health().clear(node); // it has just synced
+      }
+      grants.add(new Grant(node, reply.getToken()));
+    }
+  }
+}

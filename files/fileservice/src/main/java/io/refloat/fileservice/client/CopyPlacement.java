@@ -1,0 +1,175 @@
+package io.refloat.fileservice.client;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.refloat.fileservice.segment.NodeTieBreak;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses nodes for copies: those of a copyset that is in good order, or failing that any, over as
+ * many racks as there are. Among equals it draws at random, with a leaning towards those that have
+ * room.
+ */
+record CopyPlacement(NodeDirectory nodes) {
+  static final int COPIES = 3;
+
+  /** Enough for one bad disk, and allowed only while no third node answers. */
+  static final int MIN_COPIES = 2;
+
+  /** How well some copies are spread. */
+  record Spread(int copies, int racks) {
+    static Spread of(Collection<FileNodeInfo> nodes) {
+      return of(nodes.stream());
+    }
+
+    /** Stops at the first few nodes, if they are spread as well as can be. */
+    static Spread of(Stream<FileNodeInfo> nodes) {
+      var racks = new HashSet<String>();
+      int copies = 0;
+      for (Iterator<FileNodeInfo> rest = nodes.iterator();
+          racks.size() < COPIES && rest.hasNext();
+          copies++) {
+        racks.add(rest.next().rack());
+      }
+      return new Spread(Math.min(copies, COPIES), racks.size());
+    }
+
+    boolean isBelow(Spread other) {
+      return copies < other.copies || racks < other.racks;
+    }
+  }
+
+  /**
+   * Lower is better. Leaving one rack comes before all else: a segment that can be lost whole can
+   * block a fence, even an empty spare.
+   */
+  private record Rank(boolean inTheOnlyRack, boolean suspect, long neighbours, long slowInRack) {
+    static final Comparator<Rank> ORDER =
+        Comparator.comparing(Rank::inTheOnlyRack)
+            .thenComparing(Rank::suspect)
+            .thenComparingLong(Rank::neighbours)
+            .thenComparingLong(Rank::slowInRack);
+  }
+
+  /** The best node to join {@code chosen}, of those that {@code allowed} accepts. */
+  Optional<FileNodeInfo> next(List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed) {
+    return inCopyset(chosen, allowed).or(() -> bestOf(candidates(allowed), chosen));
+  }
+
+  /** No writer waits for the sake of a copyset: repair later moves what was placed outside one. */
+  private Optional<FileNodeInfo> inCopyset(
+      List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed) {
+    List<String> taken = chosen.stream().map(FileNodeInfo::name).toList();
+    Predicate<FileNodeInfo> fit =
+        node -> taken.contains(node.name()) || (allowed.test(node) && isBest(node));
+    Predicate<List<String>> usable =
+        copyset -> {
+          List<FileNodeInfo> members = nodes.named(copyset);
+          return members.size() == COPIES
+              && members.stream().allMatch(fit)
+              && isSpreadWell(members);
+        };
+    return NodeTieBreak.leaningToRoom(
+            () ->
+                nodes
+                    .copysets()
+                    .draw(taken, usable, nodes.environment().random())
+                    .map(nodes::named)
+                    .orElse(List.of()),
+            members -> members.stream().anyMatch(FileNodeInfo::tight))
+        .stream()
+        .filter(node -> !taken.contains(node.name()))
+        .findFirst();
+  }
+
+  /** Whether no node could have a better {@link Rank}, racks apart. */
+  private boolean isBest(FileNodeInfo node) {
+    return nodes.freeSpace().takesCopies(node)
+        && !isSuspect(node)
+        && nodes.health().suspectsInRack(node.rack()) == 0;
+  }
+
+  private boolean isSpreadWell(List<FileNodeInfo> members) {
+    Spread spread = Spread.of(members);
+    return spread.racks() == COPIES || !spread.isBelow(best(node -> true));
+  }
+
+  /**
+   * The same among full nodes too, for a log's segment that would otherwise lack a copy. If it
+   * would not even be durable, a node that is said to be dead or failing is worth trying: making
+   * the copy tests it.
+   */
+  Optional<FileNodeInfo> lastResort(List<FileNodeInfo> chosen, Predicate<FileNodeInfo> allowed) {
+    FreeSpace space = nodes.freeSpace();
+    boolean desperate = !isDurable(chosen);
+    Predicate<FileNodeInfo> worthTrying =
+        node -> space.takesLastCopy(node) || (desperate && !space.isFull(node));
+    return bestOf(nodes.all().stream().filter(allowed.and(worthTrying)), chosen);
+  }
+
+  private Optional<FileNodeInfo> bestOf(
+      Stream<FileNodeInfo> candidates, List<FileNodeInfo> chosen) {
+    List<String> taken = chosen.stream().map(FileNodeInfo::name).toList();
+    List<String> racks = chosen.stream().map(FileNodeInfo::rack).toList();
+    return candidates
+        .filter(node -> !taken.contains(node.name()))
+        .collect(groupingBy(node -> rankOf(node, racks)))
+        .entrySet()
+        .stream()
+        .min(Map.Entry.comparingByKey(Rank.ORDER))
+        .map(
+            best ->
+                NodeTieBreak.leaningToRoom(
+                    best.getValue(), FileNodeInfo::tight, nodes.environment().random()));
+  }
+
+  /**
+   * Whether what is on these nodes may be acknowledged: it must outlive a disk, and a rack. Only a
+   * cluster of one or two racks writes in one, since it could not otherwise go on after a loss.
+   * Racks that are silent or dead count, or the rule would lapse just when it is needed.
+   */
+  boolean isDurable(List<FileNodeInfo> holders) {
+    Spread spread = Spread.of(holders);
+    return spread.copies() >= MIN_COPIES
+        && (spread.racks() > 1 || Spread.of(nodes.all()).racks() < COPIES);
+  }
+
+  /** Whether it has fewer copies or racks than the cluster could give it with every node up. */
+  boolean isNarrow(Spread spread) {
+    return spread.isBelow(Spread.of(nodes.all()));
+  }
+
+  /** The best spread that allowed nodes in good standing could give. */
+  Spread best(Predicate<FileNodeInfo> allowed) {
+    return Spread.of(candidates(allowed.and(node -> !isSuspect(node))));
+  }
+
+  /** Whether a node is silent or has been slow, or two others in its rack have been slow. */
+  boolean isSuspect(FileNodeInfo node) {
+    return nodes.isSilent(node)
+        || nodes.health().isSuspect(node)
+        || nodes.health().suspectsInRack(node.rack()) > 1;
+  }
+
+  Stream<FileNodeInfo> candidates(Predicate<FileNodeInfo> allowed) {
+    return nodes.all().stream().filter(nodes.freeSpace()::takesCopies).filter(allowed);
+  }
+
+  private Rank rankOf(FileNodeInfo node, List<String> racksChosen) {
+    int neighbours = Collections.frequency(racksChosen, node.rack());
+    return new Rank(
+        neighbours == racksChosen.size(),
+        isSuspect(node),
+        neighbours,
+        nodes.health().suspectsInRack(node.rack()));
+  }
+}

@@ -1,0 +1,247 @@
+package io.refloat.fileservice.client;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.AppendReply;
+import io.refloat.protocol.files.AppendRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Sends batches of frames to all copies of a segment at once, and says which are stored on every
+ * copy and who is holding up the rest. For one thread, which is signalled when the slowest copy
+ * moves on or a stream ends; to see a copy lag, it must also look now and then.
+ */
+final class CopyStreams implements CopyStream.Observer {
+  private final Environment environment;
+  private final PeerHealth health;
+  private final OpenSegment segment;
+  private final Signal news;
+  private final List<CopyStream> streams = new CopyOnWriteArrayList<>();
+  private final Deque<Batch> inFlight = new ArrayDeque<>();
+  private FrameRange sent = FrameRange.EMPTY;
+  private FrameRange stored = FrameRange.EMPTY;
+  private FrameRange announced = FrameRange.EMPTY;
+  private long progressAtNanos;
+
+  private static final class Batch {
+    final FrameRange through;
+    final boolean sync;
+    final long sentAtNanos;
+    boolean storedByAny;
+    boolean measured;
+    long firstStoredAtNanos;
+
+    Batch(FrameRange through, boolean sync, long sentAtNanos) {
+      this.through = through;
+      this.sync = sync;
+      this.sentAtNanos = sentAtNanos;
+    }
+
+    boolean isStoredBy(CopyStream stream) {
+      return stream.has(through.length(), sync);
+    }
+  }
+
+  CopyStreams(NodeDirectory nodes, OpenSegment segment, Signal news) {
+    this.environment = nodes.environment();
+    this.health = nodes.health();
+    this.segment = segment;
+    this.news = news;
+    for (OpenSegment.Grant grant : segment.grants()) {
+      streams.add(new CopyStream(nodes, segment.id(), grant, this));
+    }
+  }
+
+  OpenSegment segment() {
+    return segment;
+  }
+
+  /** The nodes that have not been dropped. */
+  List<FileNodeInfo> nodes() {
+    return streams.stream().map(CopyStream::node).toList();
+  }
+
+  FrameRange sent() {
+    return sent;
+  }
+
+  /** What every copy has, as of the last {@link #advance}. */
+  FrameRange stored() {
+    return stored;
+  }
+
+  int batchesInFlight() {
+    return inFlight.size();
+  }
+
+  void send(Frames frames, boolean sync) {
+    sent = sent.plus(frames.range());
+    if (inFlight.isEmpty()) {
+      progressAtNanos = environment.nanos();
+    }
+    inFlight.add(new Batch(sent, sync, environment.nanos()));
+    broadcast(
+        AppendRequest.newBuilder()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .setSync(sync));
+  }
+
+  boolean hasNewsForFollowers() {
+    return !announced.equals(stored);
+  }
+
+  /** Tells the copies what is stored on all of them, which every batch does in passing. */
+  void announce() {
+    broadcast(AppendRequest.newBuilder());
+  }
+
+  /** Takes in the copies' replies. */
+  void advance() {
+    long now = environment.nanos();
+    for (Batch batch : inFlight) {
+      for (CopyStream stream : streams) {
+        if (!batch.storedByAny && batch.isStoredBy(stream)) {
+          batch.storedByAny = true;
+          batch.firstStoredAtNanos = stream.heardAtNanos();
+          progressAtNanos = now;
+        }
+      }
+    }
+    recordScatter();
+    while (!inFlight.isEmpty()
+        && !streams.isEmpty()
+        && copiesWith(inFlight.getFirst()) == streams.size()) {
+      stored = inFlight.removeFirst().through;
+    }
+  }
+
+  /** Whether any stream has ended, so that nothing more can be stored on every copy. */
+  boolean isBroken() {
+    return streams.stream().anyMatch(stream -> stream.ending().isPresent());
+  }
+
+  /** The nodes whose stream has ended by their own fault, rather than by a fence. */
+  List<FileNodeInfo> failed() {
+    return streams.stream()
+        .filter(
+            stream ->
+                stream
+                    .ending()
+                    .filter(end -> end.getCode() != Status.Code.FAILED_PRECONDITION)
+                    .isPresent())
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /** The nodes whose stream has ended, for whatever reason. */
+  List<FileNodeInfo> ended() {
+    return streams.stream()
+        .filter(stream -> stream.ending().isPresent())
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /** The stragglers at the oldest batch, by the measure of the copy that was first to store it. */
+  List<FileNodeInfo> lagging(Cost ofLeaving) {
+    Batch oldest = inFlight.peekFirst();
+    if (oldest == null || !oldest.storedByAny) {
+      return List.of();
+    }
+    Duration quickest = Duration.ofNanos(oldest.firstStoredAtNanos - oldest.sentAtNanos);
+    if (environment.since(oldest.sentAtNanos).compareTo(health.limit(quickest, ofLeaving)) < 0) {
+      return List.of();
+    }
+    return streams.stream()
+        .filter(stream -> !oldest.isStoredBy(stream))
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /** Whether batches are in flight, and for {@code time} no copy has been first to store one. */
+  boolean hasBeenSilentFor(Duration time) {
+    return !inFlight.isEmpty() && environment.nanos() - progressAtNanos > time.toNanos();
+  }
+
+  /**
+   * Goes on without a copy. Only for a file: a log's sealer trusts that every copy was waited for.
+   */
+  void drop(FileNodeInfo node) {
+    streams.stream().filter(stream -> stream.node().equals(node)).forEach(CopyStream::abandon);
+    streams.removeIf(stream -> stream.node().equals(node));
+  }
+
+  /** Ends the streams, and with them the tokens. */
+  void close() {
+    if (hasNewsForFollowers()) {
+      announce();
+    }
+    for (CopyStream stream : streams) {
+      if (stream.has(sent.length(), false)) {
+        stream.finish();
+      } else {
+        stream.abandon();
+      }
+    }
+  }
+
+  @Override
+  public void progressed(AppendReply before) {
+    boolean allWrote = true;
+    boolean allSynced = true;
+    for (CopyStream stream : streams) {
+      allWrote &= stream.has(before.getWritten() + 1, false);
+      allSynced &= stream.has(before.getSynced() + 1, true);
+    }
+    if (allWrote || allSynced) {
+      news.raise();
+    }
+  }
+
+  @Override
+  public void closed() {
+    news.raise();
+  }
+
+  /** Only of three copies, among which the second is the median. */
+  private void recordScatter() {
+    Batch oldest = inFlight.peekFirst();
+    if (oldest == null
+        || oldest.measured
+        || !oldest.sync
+        || streams.size() < CopyPlacement.COPIES
+        || copiesWith(oldest) < 2) {
+      return;
+    }
+    oldest.measured = true;
+    long[] heardAfter =
+        streams.stream()
+            .filter(oldest::isStoredBy)
+            .mapToLong(stream -> stream.heardAtNanos() - oldest.sentAtNanos)
+            .sorted()
+            .toArray();
+    health.recordScatter(Duration.ofNanos(heardAfter[1] - heardAfter[0]));
+  }
+
+  private int copiesWith(Batch batch) {
+    int copies = 0;
+    for (CopyStream stream : streams) {
+      copies += batch.isStoredBy(stream) ? 1 : 0;
+    }
+    return copies;
+  }
+
+  private void broadcast(AppendRequest.Builder request) {
+    AppendRequest built = request.setAcknowledged(stored.toProto()).build();
+    announced = stored;
+    streams.forEach(stream -> stream.send(built));
+  }
+}

@@ -1,0 +1,251 @@
+package io.refloat.fileservice.client;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import io.refloat.storage.ClockReading;
+import io.refloat.storage.StorageException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file nodes: who they are, how to reach them, and who is in trouble. Thread-safe. */
+final class NodeDirectory implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
+
+  private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
+  private static final Duration LONGEST_HOLD = Duration.ofMillis(1_500);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+
+  private final Environment environment;
+  private final Network network;
+  private final CatalogClient catalog;
+  private final Duration patience;
+  private final RandomGenerator ids;
+  private final Timeouts timeouts;
+  private final PeerHealth health;
+  private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
+  private final FreeSpace freeSpace;
+  private final Thread refresher;
+  private volatile NodeView view = NodeView.NONE;
+  private volatile long loadedNanos;
+
+  NodeDirectory(
+      Environment environment,
+      Network network,
+      CatalogClient catalog,
+      Duration patience,
+      Timeouts timeouts) {
+    this.environment = environment;
+    this.network = network;
+    this.catalog = catalog;
+    this.patience = patience;
+    this.ids = environment.secureRandom();
+    this.timeouts = timeouts;
+    this.health = new PeerHealth(environment, timeouts);
+    this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
+    this.refresher = environment.start("file-node-directory", this::keepFresh);
+  }
+
+  Environment environment() {
+    return environment;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  Timeouts timeouts() {
+    return timeouts;
+  }
+
+  PeerHealth health() {
+    return health;
+  }
+
+  FreeSpace freeSpace() {
+    return freeSpace;
+  }
+
+  SegmentId newId() {
+    return new SegmentId(view().era(), ids.nextLong());
+  }
+
+  Collection<FileNodeInfo> all() {
+    return view().byName().values();
+  }
+
+  Copysets copysets() {
+    return view().copysets();
+  }
+
+  /** Those of the names that are known. */
+  List<FileNodeInfo> named(List<String> names) {
+    return names.stream().map(view().byName()::get).filter(Objects::nonNull).toList();
+  }
+
+  /** The nodes that hold {@code copies}. */
+  List<FileNodeInfo> holding(List<Copy> copies) {
+    List<FileNodeInfo> holders = known(copies);
+    if (holders.size() == copies.size()) {
+      return holders;
+    }
+    refresh(Duration.ZERO);
+    return known(copies);
+  }
+
+  private List<FileNodeInfo> known(List<Copy> copies) {
+    var nodes = new ArrayList<FileNodeInfo>(copies.size());
+    for (Copy copy : copies) {
+      FileNodeInfo node = view().byName().get(copy.getNode());
+      if (node != null) {
+        nodes.add(node);
+      }
+    }
+    return nodes;
+  }
+
+  /** Whether, as far as the catalog knows, the same process still runs and has room. */
+  boolean isUnchanged(FileNodeInfo node) {
+    FileNodeInfo now = view().byName().get(node.name());
+    return now != null
+        && now.isWorking()
+        && !freeSpace.hasFilledUp(node, now)
+        && now.boot() == node.boot();
+  }
+
+  /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */
+  boolean isSilent(FileNodeInfo node) {
+    return !node.alive() || view().overdue().contains(node.name());
+  }
+
+  /** Completes if anyone is there. */
+  CompletableFuture<FollowReply> ping(FileNodeInfo node, Duration timeout) {
+    var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
+    return call(node, CopiesGrpc.getFollowMethod(), nothing, timeout);
+  }
+
+  /** On a thread of its own, since making a channel takes long. */
+  void readClocks(Consumer<ClockReading> each) {
+    List<FileNodeInfo> alive = view.byName().values().stream().filter(FileNodeInfo::alive).toList();
+    environment.start("read-clocks", () -> alive.forEach(node -> readClock(node, each)));
+  }
+
+  private void readClock(FileNodeInfo node, Consumer<ClockReading> each) {
+    long sent = environment.nanos();
+    ping(node, timeouts.late())
+        .thenAccept(
+            reply -> {
+              Duration took = environment.since(sent);
+              if (reply.getWallMicros() != 0 && took.compareTo(timeouts.late()) <= 0) {
+                String host = node.address().host();
+                long midway = sent + took.toNanos() / 2;
+                each.accept(
+                    new ClockReading(
+                        node.name(), host, node.rack(), reply.getWallMicros(), midway));
+              }
+            });
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      FileNodeInfo node, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return network.call(node.address(), method, request, timeout);
+  }
+
+  CompletableFuture<ReadReply> read(FileNodeInfo node, ReadRequest request) {
+    return reads
+        .computeIfAbsent(node.address(), at -> new ReadQueue(network, at, timeouts.diskCall()))
+        .read(request);
+  }
+
+  /** Asks the catalog only if the call that it holds for us is late. */
+  void requireFresh() {
+    if (view.version() == 0 || environment.since(loadedNanos).compareTo(LONGEST_HOLD) > 0) {
+      load(Duration.ZERO, patience);
+    }
+  }
+
+  @Override
+  public void close() {
+    refresher.interrupt();
+  }
+
+  private NodeView view() {
+    if (view.version() == 0) {
+      load(Duration.ZERO, patience);
+    }
+    return view;
+  }
+
+  private boolean refresh(Duration hold) {
+    try {
+      load(hold, timeouts.late());
+      return true;
+    } catch (StorageException e) {
+      log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void load(Duration hold, Duration wait) {
+    NodeView known = view;
+    NodesReply reply =
+        catalog.callHeld(CatalogGrpc.getNodesMethod(), known.request(hold), hold, wait);
+    network.bindTo(catalog.id(wait)); // before any file node is known, and so before any is called
+    adopt(known, known.with(reply));
+  }
+
+  /** Calls overlap, and the reply to one must not undo a later reply to another. */
+  private synchronized void adopt(NodeView known, NodeView loaded) {
+    if (view.version() == known.version() || view.version() <= loaded.version()) {
+      view = loaded;
+    }
+    freeSpace.update(view);
+    loadedNanos = environment.nanos();
+    if (loaded.showsUnrest()) {
+      health.emptyBudget();
+    }
+  }
+
+  private void keepFresh() {
+    try (var greeter = new ConnectionWarmer(environment, node -> ping(node, timeouts.call()))) {
+      while (!Thread.currentThread().isInterrupted()) {
+        // Or the calls of all clients, once answered together, would stay in step.
+        Duration hold =
+            Duration.ofNanos(
+                environment.random().nextLong(SHORTEST_HOLD.toNanos(), LONGEST_HOLD.toNanos()));
+        if (!refresh(view.version() == 0 ? Duration.ZERO : hold)) {
+          environment.sleep(PAUSE_AFTER_FAILURE);
+        }
+        greeter.greet(view.byName().values());
+        if (network.offersToRelay()) {
+          greeter.greetOneOfTheDead(view.byName().values());
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a file as one segment of equal blocks, to three copies at once. A copy that lags or fails
+ * is dropped, and the writing goes on; at the commit another node fetches the file in its place.
+ */
+final class ReplicatedFileWriter implements FileWriter {
+  /** A read fetches and verifies whole blocks. */
+  static final int BLOCK_BYTES = 4 << 10;
+
+  private static final int BATCH_BYTES = 64 * BLOCK_BYTES;
+  private static final int MAX_BATCHES_IN_FLIGHT = 16;
+
+  /** One great sync at the end would hold up every log on the same disks. */
+  private static final int BATCHES_PER_SYNC = 32;
+
+  private final NodeDirectory nodes;
+  private final NamespaceClient names;
+  private final Retries retries;
+  private final CopyMaker maker;
+  private final StoragePath path;
+  private final Signal news;
+  private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
+  private @Nullable CopyStreams streams;
+  private long batchesSent;
+  private boolean ended;
+
+  /** From the first attempt on, the catalog may name the copies. */
+  private boolean mayBeCommitted;
+
+  ReplicatedFileWriter(
+      NodeDirectory nodes, NamespaceClient names, Retries retries, StoragePath path) {
+    this.nodes = nodes;
+    this.names = names;
+    this.retries = retries;
+    this.maker = new CopyMaker(nodes);
+    this.path = path;
+    this.news = new Signal(nodes.environment());
+  }
+
+  @Override
+  public void write(ByteBuffer bytes) {
+    checkOpen();
+    while (bytes.hasRemaining()) {
+      if (!batch.hasRemaining()) {
+        closeOnFailure(
+            () ->
+                awaitAtMost(
+                    sendBatch(++batchesSent % BATCHES_PER_SYNC == 0), MAX_BATCHES_IN_FLIGHT));
+      }
+      int length = Math.min(bytes.remaining(), batch.remaining());
+      batch.put(bytes.slice(bytes.position(), length));
+      bytes.position(bytes.position() + length);
+    }
+  }
+
+  @Override
+  public Locator commit() {
+    checkOpen();
+    try {
+      Segment file =
+          batch.position() == 0
+              ? OpenSegment.sealed(nodes.newId(), FrameRange.EMPTY, List.of())
+              : finish();
+      mayBeCommitted = true;
+      names.commitFile(path, file);
+      return Locators.ofFile(path, file);
+    } catch (StorageException e) {
+      mayBeCommitted &= e.reason() != Reason.ALREADY_EXISTS;
+      throw e;
+    } finally {
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!ended && streams != null) {
+      streams.close();
+      if (!mayBeCommitted) {
+        maker.discard(streams.segment());
+      }
+    }
+    ended = true;
+  }
+
+  private Segment finish() {
+    CopyStreams copies = sendBatch(true);
+    awaitAtMost(copies, 0);
+    FrameRange frames = copies.stored();
+    List<FileNodeInfo> holders =
+        copies.nodes().size() == copies.segment().grants().size()
+            ? copies.nodes()
+            : retries.call(
+                () -> maker.spread(copies.segment().id(), frames.length(), copies.nodes(), false));
+    return OpenSegment.sealed(copies.segment().id(), frames, holders);
+  }
+
+  private CopyStreams sendBatch(boolean sync) {
+    if (streams == null) {
+      streams =
+          new CopyStreams(
+              nodes, retries.call(() -> maker.create(CopyMaker.Purpose.FILE, node -> true)), news);
+    }
+    var blocks = new ArrayList<ByteBuffer>();
+    for (int at = 0; at < batch.position(); at += BLOCK_BYTES) {
+      blocks.add(batch.slice(at, Math.min(BLOCK_BYTES, batch.position() - at)));
+    }
+    streams.send(Frames.encode(streams.segment().id(), streams.sent().end(), blocks), sync);
+    batch.clear();
+    return streams;
+  }
+
+  private void awaitAtMost(CopyStreams copies, int batchesInFlight) {
+    for (copies.advance(); copies.batchesInFlight() > batchesInFlight; copies.advance()) {
+      List<FileNodeInfo> lost =
+          copies.isBroken() ? copies.ended() : copies.lagging(Cost.WHOLE_COPY);
+      // A node that has no room for a file is not slow, and logs should not flee from it.
+      List<FileNodeInfo> full = lost.stream().filter(nodes.freeSpace()::isFull).toList();
+      lost.stream().filter(node -> !full.contains(node)).forEach(nodes.health()::suspect);
+      lost.forEach(copies::drop);
+      if (!full.isEmpty()
+          && copies.nodes().size() < CopyPlacement.MIN_COPIES
+          && nodes.freeSpace().space().isFull()) {
+        throw new StorageException(Reason.FULL, "there is no room for " + path);
+      }
+      if (copies.nodes().isEmpty() || copies.hasBeenSilentFor(retries.patience())) {
+        throw new StorageException(
+            Reason.UNAVAILABLE, "every copy of " + path + " failed while it was written");
+      }
+      if (lost.isEmpty()) {
+        awaitNews();
+      }
+    }
+  }
+
+  private void awaitNews() {
+    try {
+      news.await(nodes.timeouts().lagCheck());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StorageException(Reason.UNAVAILABLE, "interrupted while writing " + path, e);
+    }
+  }
+
+  /** A file with a hole must never be committed. */
+  private void closeOnFailure(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void checkOpen() {
+    if (ended) {
+      throw new IllegalStateException("the writer of " + path + " has ended");
+    }
+  }
+}

@@ -1,0 +1,352 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.ConfirmRequest;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's writer. Its one thread sends batches to every copy of the current segment, acknowledges
+ * what all have synced, and moves to a spare when a copy lags or fails or the segment is full.
+ *
+ * <p>A segment always begins with the first entry that is unacknowledged, and nothing is
+ * acknowledged from a segment once it is left. So wherever a fence cuts each segment, the chain has
+ * no gap.
+ */
+final class ReplicatedLogWriter implements LogWriter {
+  private static final Logger log = LoggerFactory.getLogger(ReplicatedLogWriter.class);
+
+  /** Small, so that a log lies on many disks and its recovery can be shared among many servers. */
+  private static final long SEGMENT_BYTES = 16 << 20;
+
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Past this many, small entries wait and share a message. */
+  private static final int SMALL_BATCHES_IN_FLIGHT = 3;
+
+  /** Followers' news rides on the next batch. Sent alone, it costs about as much as an append. */
+  private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(50);
+
+  private final Environment environment;
+  private final NodeDirectory nodes;
+  private final NamespaceClient names;
+  private final LogRef self;
+  private final Duration stallLimit;
+  private final AppendQueue queue = new AppendQueue();
+  private final Signal news;
+  private final SpareSegments spares;
+  private final SegmentAllocator keeper;
+  private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
+  private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+  private final AtomicBoolean ticking = new AtomicBoolean();
+  private final Thread sender;
+
+  /** Null once it has been left: the writer seals it then, and no fence need ask its copies. */
+  private volatile @Nullable OpenSegment lastAcknowledgedIn;
+
+  // The sender's own.
+  private @Nullable CopyStreams current;
+  private @Nullable Claim claim;
+  private List<FileNodeInfo> culprits = List.of();
+  private long progressAtNanos;
+  private boolean wasBusy;
+  private boolean wasLate;
+
+  /** A spare that is next, once the catalog has granted it. Until then the writer stays put. */
+  private record Claim(OpenSegment spare, CompletableFuture<Optional<OpenSegment>> granted) {}
+
+  /** Starts writing a log that has just been created. */
+  ReplicatedLogWriter(
+      NodeDirectory nodes, NamespaceClient names, LogRef self, Duration stallLimit) {
+    this.environment = nodes.environment();
+    this.nodes = nodes;
+    this.names = names;
+    this.self = self;
+    this.stallLimit = stallLimit;
+    this.news = new Signal(environment);
+    this.spares = new SpareSegments(nodes);
+    this.keeper = new SegmentAllocator(nodes, names, self, spares, news, this::fail);
+    keeper.start();
+    this.sender = environment.startDedicated("writer of " + self, this::run);
+  }
+
+  @Override
+  public CompletableFuture<Long> append(byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException("a log entry has at most " + MAX_ENTRY_BYTES + " bytes");
+    }
+    CompletableFuture<Long> number = queue.add(entry, !isSender());
+    news.raise();
+    return number;
+  }
+
+  /** A fence ends only once a token of each segment is gone, so all of them must be found good. */
+  @Override
+  public CompletableFuture<Boolean> confirmUnfenced() {
+    OpenSegment segment = lastAcknowledgedIn;
+    if (segment == null || failure.get() != null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.allOf(
+            segment.grants().stream()
+                .map(grant -> confirm(segment, grant))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, refusal) -> refusal == null);
+  }
+
+  private CompletableFuture<?> confirm(OpenSegment segment, OpenSegment.Grant grant) {
+    var request =
+        ConfirmRequest.newBuilder()
+            .setNode(grant.node().name())
+            .setSegment(segment.id().toProto())
+            .setToken(grant.token());
+    return nodes.call(
+        grant.node(), CopiesGrpc.getConfirmMethod(), request.build(), nodes.timeouts().call());
+  }
+
+  @Override
+  public void trim(long before) {
+    try {
+      names.trim(self, Math.clamp(before, 0, queue.acknowledged()));
+    } catch (StorageException e) {
+      if (e.reason() == Reason.FENCED) {
+        fail(e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has been closed"));
+    try {
+      if (!isSender()) {
+        environment.await(ended, nodes.timeouts().stall());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      log.debug("The writer of {} is slow to end", self);
+    }
+  }
+
+  /** Completes when the writer has stopped, for whatever reason. */
+  CompletableFuture<@Nullable Void> ended() {
+    return ended;
+  }
+
+  private boolean isSender() {
+    return Thread.currentThread().equals(sender);
+  }
+
+  private void fail(StorageException why) {
+    failure.compareAndSet(null, why);
+    news.raise();
+  }
+
+  private void run() {
+    try {
+      while (failure.get() == null) {
+        step();
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      log.error("The writer of {} has stopped", self, e);
+      fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has stopped", e));
+    }
+    queue.fail(Objects.requireNonNull(failure.get()));
+    leave();
+    if (claim != null) {
+      keeper.seal(claim.spare, FrameRange.EMPTY);
+    }
+    keeper.stop();
+    ended.complete(null);
+  }
+
+  private void step() throws InterruptedException {
+    if (current != null) {
+      acknowledge(current);
+    }
+    if (claim != null && claim.granted.isDone()) {
+      Optional<OpenSegment> granted = claim.granted.join();
+      claim = null;
+      granted.ifPresent(this::moveTo);
+    }
+    if (current != null && claim == null) {
+      moveIfDue(current);
+    }
+    if (current == null && claim == null) {
+      spares.takeAvoiding(culprits).ifPresent(this::moveTo);
+    }
+    if (current != null) {
+      send(current);
+    }
+    boolean busy = queue.bytes() > 0;
+    checkProgress(busy);
+    if (busy || (current != null && current.hasNewsForFollowers())) {
+      keepTicking();
+    }
+    news.await();
+  }
+
+  /** One alarm a tick. A timed wait would set one, and wake its thread, for every batch. */
+  private void keepTicking() {
+    if (!ticking.getAndSet(true)) {
+      environment.after(
+          nodes.timeouts().lagCheck(),
+          () -> {
+            ticking.set(false);
+            news.raise();
+          });
+    }
+  }
+
+  private void acknowledge(CopyStreams streams) {
+    streams.advance();
+    if (streams.stored().end() > queue.acknowledged()) {
+      lastAcknowledgedIn = streams.segment();
+      queue.acknowledge(streams.stored().end());
+      progressAtNanos = environment.nanos();
+    } else if (streams.hasNewsForFollowers()
+        && environment.nanos() - progressAtNanos > ANNOUNCE_AFTER.toNanos()) {
+      streams.announce();
+    }
+  }
+
+  private void moveIfDue(CopyStreams streams) {
+    if (streams.isBroken()) {
+      blame(streams.failed());
+      leave();
+      return;
+    }
+    List<FileNodeInfo> lagging = streams.lagging(Cost.NEW_SEGMENT);
+    if (!lagging.isEmpty()) {
+      blame(lagging);
+      // With no spare to go to, the slow copy is still the best hope.
+      spares.takeAvoiding(lagging).ifPresent(this::moveTo);
+    } else if (streams.hasBeenSilentFor(nodes.timeouts().stall())) {
+      blame(streams.nodes());
+      spares.takeAvoiding(List.of()).ifPresent(this::moveTo);
+    } else if (streams.batchesInFlight() == 0 && wantsSuccessor(streams)) {
+      spares.takeSuccessor().ifPresent(this::moveTo);
+    } else {
+      moveEarlyFrom(streams.lagging(Cost.EXTRA_CALL));
+    }
+  }
+
+  /**
+   * A silent node is always left early, and others only while there is some budget, which a
+   * recovery takes away. Only the first writer to suspect a node pays.
+   */
+  private void moveEarlyFrom(List<FileNodeInfo> slow) {
+    PeerHealth health = nodes.health();
+    boolean silent = slow.stream().anyMatch(nodes::isSilent);
+    if (slow.isEmpty() || !(silent || health.canAffordEarlyMove())) {
+      return;
+    }
+    Optional<OpenSegment> spare = spares.takeClearOf(slow);
+    if (spare.isPresent()) {
+      if (!silent && slow.stream().noneMatch(health::isSuspect)) {
+        health.payForEarlyMove();
+      }
+      blame(slow);
+      moveTo(spare.get());
+    }
+  }
+
+  private boolean wantsSuccessor(CopyStreams streams) {
+    return streams.sent().length() >= SEGMENT_BYTES || spares.hasBetterThan(streams.segment());
+  }
+
+  private void blame(List<FileNodeInfo> atFault) {
+    if (!atFault.equals(culprits)) {
+      log.debug("The writer of {} turns from {}", self, namesOf(atFault));
+      culprits = atFault;
+      atFault.forEach(nodes.health()::suspect);
+      keeper.wake();
+    }
+  }
+
+  private static List<String> namesOf(List<FileNodeInfo> nodes) {
+    return nodes.stream().map(FileNodeInfo::name).toList();
+  }
+
+  private void moveTo(OpenSegment spare) {
+    if (spare.unused()) {
+      claim = new Claim(spare, keeper.claim(spare));
+      claim.granted.whenComplete((_, _) -> news.raise());
+      keeper.wake();
+      return;
+    }
+    leave();
+    culprits = List.of();
+    current = new CopyStreams(nodes, spare, news);
+    keeper.wake();
+  }
+
+  private void leave() {
+    if (current != null) {
+      lastAcknowledgedIn = null;
+      current.close();
+      keeper.seal(current.segment(), current.stored());
+      current = null;
+      queue.rewind();
+    }
+  }
+
+  private void send(CopyStreams streams) {
+    // To change segments without sending anything twice, let what is in flight land first.
+    while (!(streams.batchesInFlight() > 0 && wantsSuccessor(streams) && spares.hasSuccessor())) {
+      if (streams.batchesInFlight() >= SMALL_BATCHES_IN_FLIGHT
+          && queue.unsentBytes() < BATCH_BYTES) {
+        return;
+      }
+      long first = queue.nextToSend();
+      List<ByteBuffer> entries = queue.take(BATCH_BYTES);
+      if (entries.isEmpty()) {
+        return;
+      }
+      streams.send(Frames.encode(streams.segment().id(), first, entries), true);
+    }
+  }
+
+  private void checkProgress(boolean busy) {
+    if (busy && !wasBusy) {
+      progressAtNanos = environment.nanos();
+    }
+    wasBusy = busy;
+    // Leaving a copy that lags is routine under load. It is news only if it does not help.
+    boolean late =
+        busy && environment.since(progressAtNanos).compareTo(nodes.timeouts().late()) > 0;
+    if (late && !wasLate) {
+      List<FileNodeInfo> awaited =
+          culprits.isEmpty() && current != null ? current.nodes() : culprits;
+      log.info("The writer of {} is held up by {}", self, namesOf(awaited));
+    }
+    wasLate = late;
+    if (busy && environment.nanos() - progressAtNanos > stallLimit.toNanos()) {
+      fail(
+          new StorageException(
+              Reason.UNAVAILABLE,
+              "no append to " + self + " has been stored for " + stallLimit.toSeconds() + " s"));
+    }
+  }
+}

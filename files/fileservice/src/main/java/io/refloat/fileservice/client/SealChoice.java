@@ -1,0 +1,61 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.files.RevokeReply.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Where to end a segment, from what its copies said once their tokens were destroyed. An entry is
+ * acknowledged only when every copy has synced it, and at most one disk is bad. So:
+ *
+ * <ul>
+ *   <li>Any one witness has every acknowledged entry. The shortest is taken, as more nodes have it.
+ *   <li>Any other copy may be on an old disk, but of two the longer is not.
+ *   <li>A missing or damaged copy proves nothing, except that it is the bad one. That is believed
+ *       only when no copy is left to ask.
+ * </ul>
+ *
+ * @param holders the nodes that have all of {@code frames}
+ */
+record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witnessed) {
+  /** What one copy said. */
+  record Testimony(FileNodeInfo node, Standing standing, FrameRange frames) {}
+
+  private static final Comparator<FrameRange> BY_LENGTH =
+      Comparator.comparingLong(FrameRange::length);
+
+  /** Empty if more of the segment's {@code copies} must be heard, or none that is left can help. */
+  static Optional<SealChoice> from(List<Testimony> heard, int copies) {
+    Optional<FrameRange> witnessed = withStanding(heard, Standing.WITNESS).min(BY_LENGTH);
+    long intact = withStanding(heard, Standing.FOUND).count();
+    boolean enoughWithoutWitness =
+        intact >= 2 || (intact == 1 && heard.size() == copies && copies > 1);
+    return witnessed
+        .or(
+            () ->
+                enoughWithoutWitness
+                    ? heard.stream().map(Testimony::frames).max(BY_LENGTH)
+                    : Optional.empty())
+        .map(frames -> new SealChoice(frames, holdersOf(frames, heard), witnessed.isPresent()));
+  }
+
+  /** Whether the chosen bytes must be copied before the choice is recorded. */
+  boolean needsCopying(Predicate<List<FileNodeInfo>> isDurable) {
+    return !frames.isEmpty() && !isDurable.test(holders);
+  }
+
+  private static Stream<FrameRange> withStanding(List<Testimony> heard, Standing standing) {
+    return heard.stream().filter(copy -> copy.standing == standing).map(Testimony::frames);
+  }
+
+  private static List<FileNodeInfo> holdersOf(FrameRange frames, List<Testimony> heard) {
+    return heard.stream()
+        .filter(copy -> copy.frames.length() >= frames.length())
+        .map(Testimony::node)
+        .toList();
+  }
+}

@@ -1,0 +1,220 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.CompletionQueue.Answer;
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.client.SealChoice.Testimony;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Seals open segments behind their writer's back: destroys the tokens, chooses a length, gets those
+ * bytes onto two nodes, and records it. Rivals may choose differently; the catalog keeps the first.
+ */
+final class Sealer {
+
+  private final NodeDirectory nodes;
+  private final NamespaceClient names;
+  private final CopyMaker maker;
+
+  Sealer(NodeDirectory nodes, NamespaceClient names) {
+    this.nodes = nodes;
+    this.names = names;
+    this.maker = new CopyMaker(nodes);
+  }
+
+  /**
+   * Makes one attempt at each of {@code open}, all at once, and returns the chain with none of them
+   * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
+   */
+  Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
+    return seal(log, open, this::close);
+  }
+
+  /** The same, but each of {@code lost} is ended at the last frame that any copy has. */
+  Optional<SegmentChain> salvage(LogRef log, List<Segment> open, List<Segment> lost) {
+    return seal(log, open, it -> lost.contains(it) ? closeAtLongest(log, it) : close(it));
+  }
+
+  /** Whether every live copy answers, and all that they say is too little for a seal. */
+  boolean isBeyondSealing(Segment open) {
+    if (open.getUnused()) {
+      return false;
+    }
+    CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(open, FileNodeInfo::alive);
+    int asked = answers.awaited().size();
+    List<Testimony> heard = hearAll(answers);
+    return heard.size() == asked && SealChoice.from(heard, open.getCopiesCount()).isEmpty();
+  }
+
+  private Optional<SegmentChain> seal(
+      LogRef log, List<Segment> open, UnaryOperator<Segment> close) {
+    // Not by the message, whose first hash code loads two hundred classes of protobuf's reflection.
+    var attempts = new CompletionQueue<SegmentId, Segment>(nodes.environment());
+    for (Segment segment : open) {
+      attempts.expect(
+          SegmentId.of(segment.getId()),
+          CompletableFuture.supplyAsync(
+              () -> close.apply(segment),
+              work -> nodes.environment().start("sealer of " + log, work)));
+    }
+    var ended = new ArrayList<Answer<SegmentId, Segment>>();
+    while (!attempts.isExhausted()) {
+      ended.add(attempts.next());
+    }
+    List<Segment> sealed = ended.stream().map(Answer::reply).filter(Objects::nonNull).toList();
+    Optional<SegmentChain> chain =
+        names.sealAndRead(log, sealed).map(now -> new SegmentChain(log.path(), now));
+    List<SegmentId> stillOpen =
+        chain.stream()
+            .flatMap(now -> now.open().stream())
+            .map(it -> SegmentId.of(it.getId()))
+            .toList();
+    for (Answer<SegmentId, Segment> attempt : ended) {
+      // A failure is nothing if a rival has sealed that segment meanwhile.
+      if (attempt.failure() != null && stillOpen.contains(attempt.from())) {
+        throw explain(log, attempt.failure());
+      }
+    }
+    return chain;
+  }
+
+  private static StorageException explain(LogRef log, Throwable failure) {
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    Reason reason = cause instanceof StorageException known ? known.reason() : Reason.UNAVAILABLE;
+    return new StorageException(reason, "cannot seal " + log + ": " + cause.getMessage(), cause);
+  }
+
+  private Segment close(Segment segment) {
+    SegmentId id = SegmentId.of(segment.getId());
+    if (segment.getUnused()) {
+      return OpenSegment.sealed(id, FrameRange.EMPTY, List.of()).toBuilder()
+          .setUnused(true)
+          .build();
+    }
+    SealChoice choice = hearCopies(segment);
+    List<FileNodeInfo> holders =
+        needsCopying(choice)
+            ? maker.spread(id, choice.frames().length(), choice.holders(), true)
+            : choice.holders();
+    return OpenSegment.sealed(id, choice.frames(), holders);
+  }
+
+  /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
+  private Segment closeAtLongest(LogRef log, Segment segment) {
+    // That ends the writer's tokens, and makes the copies durable.
+    List<FileNodeInfo> revoked =
+        hearAll(revoke(segment, _ -> true)).stream().map(Testimony::node).toList();
+    new GivenUpNodes(names).requireAllBut(revoked, segment);
+    SegmentSalvage left = SegmentSalvage.of(log.path(), segment, nodes, names);
+    return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
+  }
+
+  /** Of those that answer. */
+  private static List<Testimony> hearAll(CompletionQueue<FileNodeInfo, RevokeReply> answers) {
+    var heard = new ArrayList<Testimony>();
+    while (!answers.isExhausted()) {
+      Answer<FileNodeInfo, RevokeReply> answer = answers.next();
+      RevokeReply reply = answer.reply();
+      if (reply != null) {
+        heard.add(testimonyOf(answer.from(), reply));
+      }
+    }
+    return heard;
+  }
+
+  private static Testimony testimonyOf(FileNodeInfo node, RevokeReply reply) {
+    return new Testimony(node, reply.getStanding(), FrameRange.of(reply.getExtent()));
+  }
+
+  private boolean needsCopying(SealChoice choice) {
+    return choice.needsCopying(maker::isDurable);
+  }
+
+  private SealChoice hearCopies(Segment segment) {
+    long start = nodes.environment().nanos();
+    CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(segment, _ -> true);
+    var heard = new ArrayList<Testimony>();
+    Optional<SealChoice> choice = Optional.empty();
+    Duration limit = nodes.timeouts().call();
+    while (true) {
+      Optional<Answer<FileNodeInfo, RevokeReply>> answer =
+          answers.next(limit.minus(nodes.environment().since(start)));
+      if (answer.isEmpty()) {
+        break;
+      }
+      RevokeReply reply = answer.get().reply();
+      if (reply != null) {
+        heard.add(testimonyOf(answer.get().from(), reply));
+        choice = SealChoice.from(heard, segment.getCopiesCount());
+      }
+      if (choice.isPresent()) {
+        limit = limitFor(choice.get(), answers.awaited(), nodes.environment().since(start));
+      }
+    }
+    if (choice.isPresent() && needsCopying(choice.get())) {
+      answers.awaited().forEach(nodes.health()::suspect);
+    }
+    String name = "segment " + SegmentId.of(segment.getId());
+    return choice.orElseThrow(
+        () ->
+            heard.size() == segment.getCopiesCount()
+                ? new StorageException(
+                    Reason.CORRUPT, "every copy of " + name + " is missing or damaged")
+                : new StorageException(
+                    Reason.UNAVAILABLE, "too few copies of " + name + " answer"));
+  }
+
+  private CompletionQueue<FileNodeInfo, RevokeReply> revoke(
+      Segment segment, Predicate<FileNodeInfo> wanted) {
+    var answers = new CompletionQueue<FileNodeInfo, RevokeReply>(nodes.environment());
+    for (Copy copy : segment.getCopiesList()) {
+      for (FileNodeInfo node : nodes.holding(List.of(copy)).stream().filter(wanted).toList()) {
+        var request =
+            RevokeRequest.newBuilder()
+                .setNode(node.name())
+                .setSegment(segment.getId())
+                .setToken(copy.getToken());
+        answers.expect(
+            node,
+            nodes.call(
+                node, CopiesGrpc.getRevokeMethod(), request.build(), nodes.timeouts().call()));
+      }
+    }
+    return answers;
+  }
+
+  /**
+   * How long the unheard copies may take in all, when those that allow a choice took {@code soFar}.
+   */
+  private Duration limitFor(SealChoice choice, List<FileNodeInfo> unheard, Duration soFar) {
+    if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
+      return Duration.ZERO;
+    }
+    if (!choice.witnessed() && !unheard.stream().allMatch(nodes::isSilent)) {
+      // Those heard have all restarted, and only this answer can show that two disks are old.
+      return nodes.timeouts().call();
+    }
+    if (!choice.witnessed() || needsCopying(choice)) {
+      // One more answer spares the fence a copy, or is slack beyond the fault model.
+      return nodes.health().limit(soFar, Cost.EXTRA_CALL);
+    }
+    return choice.frames().isEmpty()
+        ? Duration.ZERO
+        : nodes.health().limit(soFar, Cost.LATER_REPAIR);
+  }
+}

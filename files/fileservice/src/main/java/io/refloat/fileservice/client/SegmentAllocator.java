@@ -1,0 +1,200 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.CopyMaker.Purpose;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does all of a log writer's business with the catalog, on a thread of its own: registers spares
+ * before they are needed, and seals the segments that the writer has left.
+ */
+final class SegmentAllocator {
+  private static final Logger log = LoggerFactory.getLogger(SegmentAllocator.class);
+
+  private static final Duration CHECK_EVERY = Duration.ofMillis(200);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+
+  /** More than a log ever needs, so that a round ends even while nodes keep failing. */
+  private static final int MAX_SPARES_A_ROUND = 6;
+
+  private final Environment environment;
+  private final NamespaceClient names;
+  private final CopyMaker maker;
+  private final CopyPlacement placement;
+  private final LogRef owner;
+  private final SpareSegments spares;
+  private final Signal work;
+  private final Signal spareAdded;
+  private final Consumer<StorageException> onFenced;
+
+  /** Bounded by the spares that were registered while the catalog answered. */
+  private final Queue<Segment> unrecordedSeals = new ConcurrentLinkedQueue<>();
+
+  private @Nullable Made unregistered;
+  private volatile boolean stopping;
+
+  private record Made(SpareSegments.Need need, OpenSegment segment) {}
+
+  SegmentAllocator(
+      NodeDirectory nodes,
+      NamespaceClient names,
+      LogRef owner,
+      SpareSegments spares,
+      Signal spareAdded,
+      Consumer<StorageException> onFenced) {
+    this.environment = nodes.environment();
+    this.names = names;
+    this.maker = new CopyMaker(nodes);
+    this.placement = new CopyPlacement(nodes);
+    this.owner = owner;
+    this.spares = spares;
+    this.work = new Signal(environment);
+    this.spareAdded = spareAdded;
+    this.onFenced = onFenced;
+  }
+
+  /** Makes the first spares on the calling thread, if it can, and goes on in the background. */
+  void start() {
+    tryRound();
+    environment.start("keeper of " + owner, this::run);
+  }
+
+  /** A spare has been taken, or a node has come under suspicion. */
+  void wake() {
+    work.raise();
+  }
+
+  /**
+   * Seals a segment that the writer will never use again. No node need be asked: every copy has
+   * what was acknowledged, and what was not is sent again or failed.
+   */
+  void seal(OpenSegment segment, FrameRange acknowledged) {
+    unrecordedSeals.add(OpenSegment.sealed(segment.id(), acknowledged, segment.nodes()));
+    work.raise();
+  }
+
+  /**
+   * Gets the catalog's leave to append to a spare that it takes for empty. The result is empty if
+   * somebody has sealed it. This has a thread of its own, since a round may wait for a slow node.
+   */
+  CompletableFuture<Optional<OpenSegment>> claim(OpenSegment spare) {
+    return CompletableFuture.supplyAsync(
+        () -> insistOn(spare.withUnused(false)), task -> environment.start("claim " + owner, task));
+  }
+
+  private Optional<OpenSegment> insistOn(OpenSegment spare) {
+    while (!stopping) {
+      try {
+        return Optional.of(spare).filter(it -> names.addSegment(owner, it.toProto()));
+      } catch (StorageException e) {
+        if (e.reason() == Reason.FENCED) {
+          onFenced.accept(e);
+          break;
+        }
+        log.debug("Cannot claim a spare of {} yet: {}", owner, e.getMessage());
+      }
+      try {
+        environment.sleep(PAUSE_AFTER_FAILURE);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Tries once more to seal everything, which only saves a later fence the work, and ends. */
+  void stop() {
+    stopping = true;
+    work.raise();
+  }
+
+  private void run() {
+    try {
+      while (!stopping) {
+        work.await(CHECK_EVERY);
+        if (!stopping && !tryRound()) {
+          environment.sleep(PAUSE_AFTER_FAILURE);
+          work.raise();
+        }
+      }
+      spares.takeAll().forEach(spare -> seal(spare, FrameRange.EMPTY));
+      recordSeals();
+    } catch (InterruptedException | StorageException e) {
+      log.debug("Segments of {} are left for its fence to seal: {}", owner, e.toString());
+    }
+  }
+
+  private boolean tryRound() {
+    try {
+      spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
+      try {
+        replenish();
+      } finally {
+        recordSeals();
+      }
+      return true;
+    } catch (StorageException e) {
+      if (e.reason() == Reason.FENCED) {
+        onFenced.accept(e);
+      }
+      log.debug("Cannot look after the segments of {}: {}", owner, e.getMessage());
+      return false;
+    }
+  }
+
+  private void replenish() {
+    for (int made = 0; made < MAX_SPARES_A_ROUND && !stopping; made++) {
+      Optional<SpareSegments.Need> need = spares.need();
+      if (need.isEmpty()) {
+        return;
+      }
+      register(unregistered != null ? unregistered : make(need.get()));
+    }
+  }
+
+  /**
+   * After a restart a seal must hear two copies, which a narrow spare lacks while one rack stays
+   * down. So the catalog is to know that it is empty.
+   */
+  private Made make(SpareSegments.Need need) {
+    Purpose purpose = need.isSuccessor() ? Purpose.LOG : Purpose.REFUGE;
+    OpenSegment spare = maker.create(purpose, need.allowed());
+    return new Made(need, spare.withUnused(placement.isNarrow(spare.spread())));
+  }
+
+  /**
+   * A registration that may have taken effect is repeated, lest open segments pile up in the log.
+   */
+  private void register(Made made) {
+    unregistered = made;
+    boolean registered = names.addSegment(owner, made.segment.toProto());
+    unregistered = null;
+    if (registered) {
+      spares.add(made.need, made.segment);
+      spareAdded.raise();
+    }
+  }
+
+  private void recordSeals() {
+    List<Segment> seals = List.copyOf(unrecordedSeals);
+    if (!seals.isEmpty()) {
+      names.seal(owner, seals);
+      unrecordedSeals.removeAll(seals);
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.CopyPlacement.Spread;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The registered, empty segments that a log's writer can move to. The <em>successor</em> is placed
+ * as well as can be, and follows a segment that is full. Each <em>refuge</em> avoids one rack, so
+ * that whichever rack in use goes silent, some refuge has no copy there. Thread-safe; never blocks.
+ */
+final class SpareSegments {
+  private final NodeDirectory nodes;
+  private final CopyPlacement placement;
+  private final List<Refuge> refuges = new ArrayList<>();
+  private @Nullable OpenSegment successor;
+  private List<FileNodeInfo> inUse = List.of();
+
+  /** A spare that is lacking, and the nodes on which it may lie. */
+  record Need(boolean isSuccessor, Predicate<FileNodeInfo> allowed) {}
+
+  private record Refuge(OpenSegment segment, Predicate<FileNodeInfo> allowed) {}
+
+  SpareSegments(NodeDirectory nodes) {
+    this.nodes = nodes;
+    this.placement = new CopyPlacement(nodes);
+  }
+
+  /** Whether there is a successor, and no trouble in its racks since it was made. */
+  synchronized boolean hasSuccessor() {
+    return successor != null && !isDoubtful(successor);
+  }
+
+  synchronized Optional<OpenSegment> takeSuccessor() {
+    return Optional.ofNullable(successor).filter(spare -> !isDoubtful(spare)).map(this::take);
+  }
+
+  /**
+   * Whether the successor is spread better than {@code current}, which was made in worse times. A
+   * node that was left may still be slow, so the way back to the present ones must be ready.
+   */
+  synchronized boolean hasBetterThan(OpenSegment current) {
+    return successor != null
+        && current.spread().isBelow(successor.spread())
+        && lackingRefuge(newcomersIn(successor)).isEmpty();
+  }
+
+  /**
+   * Takes the spare that is farthest from {@code culprits}, and lies on none that is still suspect.
+   */
+  synchronized Optional<OpenSegment> takeAvoiding(List<FileNodeInfo> culprits) {
+    List<String> barred =
+        culprits.stream().filter(nodes.health()::isSuspect).map(FileNodeInfo::name).toList();
+    List<String> racks = culprits.stream().map(FileNodeInfo::rack).toList();
+    return all()
+        .filter(spare -> count(spare, node -> barred.contains(node.name())) == 0)
+        .filter(spare -> !couldBlockAFence(spare))
+        .min(
+            Comparator.<OpenSegment>comparingLong(
+                    spare -> count(spare, node -> !nodes.isUnchanged(node)))
+                .thenComparingLong(spare -> count(spare, node -> racks.contains(node.rack())))
+                .thenComparingLong(spare -> count(spare, nodes.health()::isSuspect)))
+        .map(this::take);
+  }
+
+  /**
+   * Takes a spare that has all its copies, none of them near {@code slow} or otherwise in doubt.
+   */
+  synchronized Optional<OpenSegment> takeClearOf(List<FileNodeInfo> slow) {
+    List<String> racks = slow.stream().map(FileNodeInfo::rack).toList();
+    Predicate<FileNodeInfo> clear =
+        node -> !racks.contains(node.rack()) && nodes.isUnchanged(node) && !nodes.isSilent(node);
+    return all()
+        .filter(spare -> count(spare, clear) == CopyPlacement.COPIES)
+        .findFirst()
+        .map(this::take);
+  }
+
+  /** Removes the spares that would not serve any more, or that could now be placed better. */
+  synchronized List<OpenSegment> takeStale() {
+    var stale = new ArrayList<OpenSegment>();
+    if (successor != null
+        && (isDoubtful(successor)
+            || couldBlockAFence(successor)
+            || isOutdated(successor, node -> true))) {
+      stale.add(successor);
+    }
+    refuges.stream()
+        .filter(refuge -> isOutdated(refuge.segment, refuge.allowed))
+        .map(Refuge::segment)
+        .forEach(stale::add);
+    stale.forEach(this::remove);
+    return stale;
+  }
+
+  synchronized List<OpenSegment> takeAll() {
+    List<OpenSegment> taken = all().toList();
+    taken.forEach(this::remove);
+    return taken;
+  }
+
+  /**
+   * What to make next. Each refuge shrinks the set of racks that all refuges share, so there are at
+   * most four.
+   */
+  synchronized Optional<Need> need() {
+    if (successor == null) {
+      return Optional.of(new Need(true, node -> true));
+    }
+    return lackingRefuge(Stream.concat(newcomersIn(successor), inUse.stream()));
+  }
+
+  /** The last to make its copy comes first, since it is the likeliest to be left. */
+  private Stream<FileNodeInfo> newcomersIn(OpenSegment spare) {
+    return spare.nodes().reversed().stream().filter(node -> !inUse.contains(node));
+  }
+
+  private Optional<Need> lackingRefuge(Stream<FileNodeInfo> from) {
+    return from.flatMap(node -> escapeFrom(node).stream())
+        .filter(
+            allowed ->
+                refuges.stream()
+                    .noneMatch(refuge -> refuge.segment.nodes().stream().allMatch(allowed)))
+        .findFirst()
+        .map(allowed -> new Need(false, allowed));
+  }
+
+  synchronized void add(Need need, OpenSegment spare) {
+    if (need.isSuccessor) {
+      successor = spare;
+    } else {
+      refuges.add(new Refuge(spare, need.allowed));
+    }
+  }
+
+  /**
+   * The nodes that would survive this one: those outside its rack, or failing that all but itself.
+   * They must span two racks if the cluster does, or a rack's loss would leave a spare that nobody
+   * can prove empty.
+   */
+  private Optional<Predicate<FileNodeInfo>> escapeFrom(FileNodeInfo node) {
+    int racksNeeded = Math.min(2, Spread.of(placement.candidates(other -> true)).racks());
+    var least = new Spread(CopyPlacement.MIN_COPIES, racksNeeded);
+    return Stream.<Predicate<FileNodeInfo>>of(
+            other -> !other.rack().equals(node.rack()), other -> !other.name().equals(node.name()))
+        .filter(allowed -> !placement.best(allowed).isBelow(least))
+        .findFirst();
+  }
+
+  /**
+   * Once it is claimed, a seal after a restart needs both of two copies, so neither may be on a
+   * disk that still hangs. A successor is then made anew, which tests the disks.
+   */
+  private boolean couldBlockAFence(OpenSegment spare) {
+    return spare.unused()
+        && spare.nodes().size() < CopyPlacement.COPIES
+        && count(spare, nodes.health()::isUnproven) > 0;
+  }
+
+  private boolean isDoubtful(OpenSegment spare) {
+    return count(spare, node -> nodes.health().anyInRackSince(node.rack(), spare.madeAtNanos()))
+        > 0;
+  }
+
+  private boolean isOutdated(OpenSegment spare, Predicate<FileNodeInfo> allowed) {
+    Spread spread = spare.spread();
+    return count(spare, node -> !nodes.isUnchanged(node)) > 0
+        || (spread.racks() < CopyPlacement.COPIES && spread.isBelow(placement.best(allowed)));
+  }
+
+  private Stream<OpenSegment> all() {
+    return Stream.concat(Stream.ofNullable(successor), refuges.stream().map(Refuge::segment));
+  }
+
+  private OpenSegment take(OpenSegment spare) {
+    remove(spare);
+    inUse = spare.nodes();
+    return spare;
+  }
+
+  private void remove(OpenSegment spare) {
+    if (spare.equals(successor)) {
+      successor = null;
+    }
+    refuges.removeIf(refuge -> refuge.segment.equals(spare));
+  }
+
+  private static long count(OpenSegment spare, Predicate<FileNodeInfo> test) {
+    return spare.nodes().stream().filter(test).count();
+  }
+}

@@ -1,0 +1,280 @@
+package io.refloat.fileservice.node;
+
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.Callers;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.AppendReply;
+import io.refloat.protocol.files.AppendRequest;
+import io.refloat.protocol.files.ConfirmReply;
+import io.refloat.protocol.files.ConfirmRequest;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.CreateReply;
+import io.refloat.protocol.files.CreateRequest;
+import io.refloat.protocol.files.DeleteCopiesReply;
+import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchReply;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.InventoryReply;
+import io.refloat.protocol.files.InventoryRequest;
+import io.refloat.protocol.files.RemainsReply;
+import io.refloat.protocol.files.RemainsRequest;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeReply.Standing;
+import io.refloat.protocol.files.RevokeRequest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * The calls of {@code file_node.proto}. Each kind of work has threads of its own, so that a backlog
+ * of reads or repairs never delays an append or a fence.
+ */
+final class CopiesService implements AutoCloseable {
+  /** Also the bound on files held open. */
+  static final int MAX_STREAMS = 2048;
+
+  private static final int MAX_FOLLOW_MILLIS = 5_000;
+
+  /** A page of the inventory ends with the bucket that brings it to this many copies or buckets. */
+  private static final int PAGE_COPIES = 1_000;
+
+  private static final int PAGE_BUCKETS = 32;
+
+  private final Environment environment;
+  private final String name;
+  private final CopyStore store;
+  private final CopyFolder folder;
+  private final Fetcher fetcher;
+  private final DiskProbe probe;
+  private final DamageSearches searches;
+  private final ReadCalls reads;
+  private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
+  private final DiskThreads writes;
+
+  private final DiskThreads urgentFetches;
+  private final DiskThreads repairs;
+  private final DiskThreads chores;
+
+  CopiesService(
+      Environment environment,
+      String name,
+      CopyStore store,
+      CopyFolder folder,
+      Fetcher fetcher,
+      Scrubber scrubber,
+      DiskProbe probe) {
+    this.environment = environment;
+    this.name = name;
+    this.store = store;
+    this.folder = folder;
+    this.fetcher = fetcher;
+    this.probe = probe;
+    this.searches = new DamageSearches(environment, store, folder);
+    this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
+    this.writes = new DiskThreads(environment, "write", 64);
+    this.urgentFetches = new DiskThreads(environment, "fetch", 16);
+    this.repairs = new DiskThreads(environment, "repair", 4);
+    this.chores = new DiskThreads(environment, "chore", 2);
+  }
+
+  Routes routes() {
+    var routes = new Routes();
+    add(
+        routes,
+        CopiesGrpc.getCreateMethod(),
+        CreateRequest::getNode,
+        request -> writes.answer(() -> create(request)));
+    add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
+    add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
+    add(
+        routes,
+        CopiesGrpc.getRemainsMethod(),
+        RemainsRequest::getNode,
+        request -> urgentFetches.answer(() -> remains(request)));
+    add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
+    add(
+        routes,
+        CopiesGrpc.getFetchMethod(),
+        FetchRequest::getNode,
+        request -> (request.getUrgent() ? urgentFetches : repairs).answer(() -> fetch(request)));
+    add(
+        routes,
+        CopiesGrpc.getInventoryMethod(),
+        InventoryRequest::getNode,
+        request -> chores.answer(() -> inventory(request)));
+    add(
+        routes,
+        CopiesGrpc.getDeleteMethod(),
+        DeleteCopiesRequest::getNode,
+        request -> chores.answer(() -> delete(request)));
+    return routes;
+  }
+
+  /** The calls that need gRPC's flow control. */
+  ServerServiceDefinition bulkCalls() {
+    return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
+        .addMethod(WireBytes.APPEND, (call, headers) -> append(call))
+        .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads::readOne))
+        .addMethod(CopiesGrpc.getReadManyMethod(), ServerCalls.asyncUnaryCall(reads::readMany))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    reads.close();
+    List.of(writes, urgentFetches, repairs, chores).forEach(DiskThreads::close);
+  }
+
+  private <Q, R> void add(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      Function<Q, String> addressee,
+      Function<Q, CompletableFuture<R>> handler) {
+    routes.add(
+        method,
+        request -> {
+          FileNodeErrors.checkAddressee(name, addressee.apply(request));
+          return handler.apply(request);
+        });
+  }
+
+  private CreateReply create(CreateRequest request) throws IOException {
+    long token = store.create(SegmentId.of(request.getSegment()), request.getForLog());
+    return CreateReply.newBuilder().setToken(token).build();
+  }
+
+  private ServerCall.Listener<AppendRequest> append(ServerCall<AppendRequest, AppendReply> call) {
+    if (!streamPermits.tryAcquire()) {
+      call.close(Status.UNAVAILABLE.withDescription("too many streams"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return new AppendStream(
+        call, new AppendStream.Host(name, store, folder, writes, streamPermits::release));
+  }
+
+  private CompletableFuture<ConfirmReply> confirm(ConfirmRequest request) {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    Optional<LiveCopy> copy = store.live(segment).filter(it -> it.token() == request.getToken());
+    if (copy.isEmpty() || copy.get().isRevoked()) {
+      throw FileNodeErrors.tokenGone(segment);
+    }
+    return CompletableFuture.completedFuture(ConfirmReply.getDefaultInstance());
+  }
+
+  /**
+   * A witness answers from memory, so a fence does not wait for its disk. But not once that is
+   * dead, or a sealer could for ever choose a length that nobody can supply.
+   */
+  private CompletableFuture<RevokeReply> revoke(RevokeRequest request) {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    Optional<LiveCopy> copy = store.live(segment);
+    if (copy.isPresent()) {
+      FrameRange synced = copy.get().revoke();
+      if (copy.get().token() == request.getToken() && !probe.isDead()) {
+        return CompletableFuture.completedFuture(revokeReply(Standing.WITNESS, synced));
+      }
+    }
+    return probe.isDead()
+        ? CompletableFuture.failedFuture(FileNodeErrors.unavailable("the disk is dead"))
+        : writes.answer(() -> survey(segment));
+  }
+
+  private RevokeReply survey(SegmentId segment) throws IOException {
+    try {
+      CopyStore.Survey found = store.survey(segment);
+      return revokeReply(found.damaged() ? Standing.DAMAGED : Standing.FOUND, found.valid());
+    } catch (NoSuchFileException e) {
+      return revokeReply(Standing.MISSING, FrameRange.EMPTY);
+    }
+  }
+
+  private RemainsReply remains(RemainsRequest request) throws IOException {
+    var reply = RemainsReply.newBuilder();
+    try (CopyFile file = searches.open(SegmentId.of(request.getSegment()))) {
+      file.remains(request.getLimit())
+          .forEach(
+              (at, frames) -> reply.addPiecesBuilder().setOffset(at).setFrames(frames.toProto()));
+    } catch (NoSuchFileException _) {
+      // Nothing remains.
+    }
+    return reply.build();
+  }
+
+  private static RevokeReply revokeReply(Standing standing, FrameRange frames) {
+    return RevokeReply.newBuilder().setStanding(standing).setExtent(frames.toProto()).build();
+  }
+
+  private CompletableFuture<FollowReply> follow(FollowRequest request) {
+    int millis = Math.clamp(request.getWaitMillis(), 0, MAX_FOLLOW_MILLIS);
+    Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
+    CompletableFuture<FrameRange> news =
+        copy.map(live -> live.follow(request.getEntry(), request.getWhileWritable()))
+            .orElseGet(CompletableFuture::new);
+    if (copy.isEmpty() && request.getWhileWritable()) {
+      news.complete(FrameRange.EMPTY);
+    }
+    Environment.Alarm timeUp =
+        environment.after(Duration.ofMillis(millis), () -> news.complete(FrameRange.EMPTY));
+    Callers.whenGone(() -> news.complete(FrameRange.EMPTY));
+    return news.whenComplete((_, _) -> timeUp.cancel())
+        .thenApply(
+            frames ->
+                FollowReply.newBuilder()
+                    .setAcknowledged(frames.toProto())
+                    .setWallMicros(environment.wallMicros())
+                    .build());
+  }
+
+  private FetchReply fetch(FetchRequest request) throws IOException {
+    if (request.getLength() <= 0) {
+      throw new IllegalArgumentException("a fetch needs a length above 0");
+    }
+    fetcher.fetch(request, () -> writes.isBusy() || reads.isBusy());
+    return FetchReply.getDefaultInstance();
+  }
+
+  private InventoryReply inventory(InventoryRequest request) {
+    int page = request.getPage();
+    if (page < 0 || page >= CopyFolder.BUCKETS) {
+      throw new IllegalArgumentException("no such page of the inventory: " + page);
+    }
+    var reply = InventoryReply.newBuilder().setStamp(fetcher.stamp());
+    int bucket = page;
+    do {
+      store
+          .lengths(bucket)
+          .forEach(
+              (segment, length) -> reply.addCopies(FileNodeHeartbeats.heldCopy(segment, length)));
+      bucket = (bucket + 1) % CopyFolder.BUCKETS;
+    } while (bucket % PAGE_BUCKETS != 0 && reply.getCopiesCount() < PAGE_COPIES);
+    return reply.setNextPage(bucket).build();
+  }
+
+  private DeleteCopiesReply delete(DeleteCopiesRequest request) throws IOException {
+    List<SegmentId> segments = request.getSegmentsList().stream().map(SegmentId::of).toList();
+    if (request.getIfStamp() != 0) {
+      fetcher.deleteSurplus(segments, request.getIfStamp());
+    } else {
+      for (SegmentId segment : segments) {
+        store.delete(segment);
+      }
+    }
+    return DeleteCopiesReply.getDefaultInstance();
+  }
+}

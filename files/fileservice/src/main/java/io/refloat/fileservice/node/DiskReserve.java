@@ -1,0 +1,164 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.space.Ballast;
+import io.refloat.storage.StorageSpace;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Shares out the end of a node's disk. Large files stop first, then all but a log's small appends,
+ * which carry the read leases and the coordinator's records. Those may go on into the ballast.
+ * Thread-safe.
+ */
+final class DiskReserve implements Disk, AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);
+
+  /** Of free space and ballast together. */
+  private static final long KEPT_FOR_SMALL_APPENDS = 8 << 20;
+
+  private static final long SMALL_APPEND_BYTES = 64 << 10;
+  private static final long MEASURE_EVERY_BYTES = 1 << 20;
+
+  /** Whatever filled the disk may still be running, and take all that is freed and left over. */
+  private static final long SPARE_BYTES = 16 << 10;
+
+  private final Disk disk;
+  private final Path folder;
+  private final Ballast ballast;
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
+  private volatile Reading last;
+
+  /** What one look at the disk found. */
+  record Reading(DiskSpace room, Space space) {}
+
+  DiskReserve(Disk disk, Path folder) {
+    this.disk = disk;
+    this.folder = folder;
+    this.ballast = new Ballast(folder, disk.ballastBytes(), () -> disk.space(folder).freeBytes());
+    Space space = disk.space(folder);
+    this.last = new Reading(DiskSpace.AMPLE.after(space), space);
+  }
+
+  /** Only once this process has the folder to itself. */
+  void tendBallast(Environment environment) {
+    ballast.tend(environment, 0);
+  }
+
+  synchronized Reading measure() {
+    unmeasuredBytes.set(0);
+    Space space = disk.space(folder);
+    boolean wasFull = isFull();
+    last = new Reading(last.room.after(space), space);
+    if (isFull() != wasFull) {
+      log.atLevel(wasFull ? Level.INFO : Level.WARN)
+          .log(
+              "The disk {}: {} of {} MiB are free",
+              wasFull ? "has room again" : "is full but for its reserve",
+              space.freeBytes() >> 20,
+              space.totalBytes() >> 20);
+    }
+    return last;
+  }
+
+  /** As last measured. */
+  boolean isFull() {
+    return last.room.compareTo(DiskSpace.FULL) >= 0;
+  }
+
+  /** Refuses {@code bytes} more of a log, unless there is room for them. */
+  void admitLog(long bytes) {
+    Space space = before(bytes);
+    if (bytes > SMALL_APPEND_BYTES) {
+      requireMoreThanIsKept(space, bytes);
+    }
+  }
+
+  /** Refuses {@code bytes} more of a file, which will then have at least {@code length}. */
+  void admitFile(long bytes, long length) {
+    Space space = before(bytes);
+    if (length <= StorageSpace.SMALL_FILE_BYTES) {
+      requireMoreThanIsKept(space, bytes);
+    } else if (space.freeBytes() - bytes < DiskSpace.reserveOf(space.totalBytes()) / 2) {
+      throw FileNodeErrors.noRoom();
+    }
+  }
+
+  /**
+   * Whether a lack of room explains a failure just now. If so, there is a little more next time.
+   */
+  boolean explainsFailure() {
+    ballast.makeRoom(SPARE_BYTES);
+    return measure().room == DiskSpace.EXHAUSTED;
+  }
+
+  /** The system's words for an error can be in any language, and a quota does not show as space. */
+  boolean isForLackOfRoom(IOException failure) {
+    String words = String.valueOf(failure.getMessage());
+    return words.contains("No space left")
+        || words.contains("quota exceeded")
+        || (measure().room == DiskSpace.EXHAUSTED && !words.contains("Input/output error"));
+  }
+
+  /** For what is not worth any of the ballast. */
+  void writeUnrationed(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    while (bytes.hasRemaining()) {
+      offset += disk.write(file, bytes, offset);
+    }
+  }
+
+  @Override
+  public int write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    while (true) {
+      try {
+        int count = disk.write(file, bytes.duplicate(), offset);
+        bytes.position(bytes.position() + count);
+        return count;
+      } catch (IOException e) {
+        // Unlike a failed sync, a write that found no room can safely be made again.
+        if (!file.isOpen() || !ballast.makeRoom(bytes.remaining() + SPARE_BYTES)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public FileChannel open(Path path, OpenOption... options) throws IOException {
+    return disk.open(path, options);
+  }
+
+  @Override
+  public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
+    return disk.read(file, into, offset);
+  }
+
+  @Override
+  public void sync(FileChannel file) throws IOException {
+    disk.sync(file);
+  }
+
+  @Override
+  public void close() {
+    ballast.close();
+  }
+
+  /** A flood can fill a small disk between two heartbeats, so writing is also a reason to look. */
+  private Space before(long bytes) {
+    boolean due = unmeasuredBytes.addAndGet(bytes) >= MEASURE_EVERY_BYTES || isFull();
+    return (due ? measure() : last).space;
+  }
+
+  private void requireMoreThanIsKept(Space space, long bytes) {
+    if (isFull() && space.freeBytes() + ballast.bytes() - bytes < KEPT_FOR_SMALL_APPENDS) {
+      throw FileNodeErrors.noRoom();
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.refloat.fileservice.node;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.ByteViews;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import io.refloat.protocol.files.Source;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/**
+ * Gets this node a sound copy of a segment, for repair and for sealers; and deletes surplus copies,
+ * since the two must not cross. A copy is replaced only by a whole one that is longer than its own
+ * valid prefix, so nothing is ever truncated.
+ */
+final class Fetcher {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Network network;
+  private final Duration readTimeout;
+  private final CopyStore store;
+  private final CopyFolder folder;
+  private final RepairThrottle repairPace;
+
+  private final Lock lock = new ReentrantLock();
+  private final Set<SegmentId> fetching = new HashSet<>();
+  private volatile long stamp;
+
+  Fetcher(
+      Environment environment,
+      Timeouts timeouts,
+      Network network,
+      CopyStore store,
+      CopyFolder folder,
+      RepairThrottle repairPace) {
+    this.network = network;
+    this.readTimeout = timeouts.call();
+    this.store = store;
+    this.folder = folder;
+    this.repairPace = repairPace;
+    this.stamp = environment.secureRandom().nextLong(1, Long.MAX_VALUE / 2);
+  }
+
+  /** Changes whenever a fetch begins or ends. */
+  long stamp() {
+    return stamp;
+  }
+
+  /** {@code isBusy} says whether other work is on the disk, to which repair yields. */
+  void fetch(FetchRequest request, BooleanSupplier isBusy) throws IOException {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    IntConsumer pace =
+        request.getUrgent() ? bytes -> {} : repairPace.forFetch(request.getGentle(), isBusy);
+    if (!setFetching(segment, true)) {
+      throw FileNodeErrors.unavailable("segment " + segment + " is being fetched already");
+    }
+    try {
+      // Else a slow writer could take the copy past this length, and a rival sealer count on that.
+      store.live(segment).ifPresent(LiveCopy::revoke);
+      if (!holds(segment, request, pace)) {
+        download(segment, request, pace);
+        folder.adoptDraft(segment);
+        store.forget(segment);
+      }
+      store.markSound(segment);
+    } finally {
+      try {
+        folder.deleteDraft(segment);
+      } finally {
+        setFetching(segment, false);
+      }
+    }
+  }
+
+  /**
+   * Deletes copies, unless a fetch has begun or ended since {@code seenStamp}, or has them in hand.
+   */
+  void deleteSurplus(List<SegmentId> segments, long seenStamp) throws IOException {
+    lock.lock();
+    try {
+      if (seenStamp != stamp || segments.stream().anyMatch(fetching::contains)) {
+        throw Status.ABORTED.withDescription("the inventory is out of date").asRuntimeException();
+      }
+      for (SegmentId segment : segments) {
+        store.delete(segment);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean setFetching(SegmentId segment, boolean now) {
+    lock.lock();
+    try {
+      stamp = Math.incrementExact(stamp);
+      return now ? fetching.add(segment) : fetching.remove(segment);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean holds(SegmentId segment, FetchRequest request, IntConsumer pace) {
+    long length = request.getLength();
+    try (CopyFile file = folder.open(segment)) {
+      if (file.size() < length || file.scan(length, pace).length() < length) {
+        return false;
+      }
+      store.makeDurable(segment, file, syncEvery(request), pace);
+      return true;
+    } catch (IOException e) {
+      return false; // missing, or on a bad part of the disk
+    }
+  }
+
+  private static int syncEvery(FetchRequest request) {
+    return request.getUrgent() ? CopyStore.URGENT_SYNC_EVERY_BYTES : READ_BYTES;
+  }
+
+  private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
+      throws IOException {
+    var sources = new ArrayList<>(request.getSourcesList());
+    try (CopyFile draft = folder.createDraft(segment)) {
+      FrameRange have = FrameRange.EMPTY;
+      long synced = 0;
+      while (have.length() < request.getLength()) {
+        Frames frames = readFromAny(sources, segment, have, request.getLength());
+        pace.accept((int) frames.range().length());
+        if (request.getForSeal()) {
+          folder.disk().admitLog(frames.range().length());
+        } else {
+          folder.disk().admitFile(frames.range().length(), request.getLength());
+        }
+        draft.write(have.length(), frames);
+        have = have.plus(frames.range());
+        // One great sync at the end would hold up every log on this disk.
+        if (have.length() - synced >= syncEvery(request)) {
+          draft.sync();
+          synced = have.length();
+        }
+      }
+      draft.sync();
+    }
+  }
+
+  /** A source that fails goes to the back: it may yet be the one that has a later part whole. */
+  private Frames readFromAny(List<Source> sources, SegmentId segment, FrameRange have, long length)
+      throws InterruptedIOException {
+    var failures = new ArrayList<String>();
+    for (int tries = 0; tries < sources.size(); tries++) {
+      Source source = sources.getFirst();
+      try {
+        ReadReply reply = read(source, segment, have.length(), length);
+        Frames frames =
+            Frames.validPrefix(segment, have.nextNumber(), ByteViews.of(reply.getFrames()));
+        if (!frames.range().isEmpty()) {
+          return frames;
+        }
+        failures.add(source.getNode() + ": damaged frames");
+      } catch (ExecutionException e) {
+        failures.add(source.getNode() + ": " + e.getMessage());
+      }
+      Collections.rotate(sources, -1);
+    }
+    throw FileNodeErrors.noSource(segment, failures);
+  }
+
+  private ReadReply read(Source source, SegmentId segment, long offset, long limit)
+      throws ExecutionException, InterruptedIOException {
+    var request =
+        ReadRequest.newBuilder()
+            .setNode(source.getNode())
+            .setSegment(segment.toProto())
+            .setOffset(offset)
+            .setLimit(limit)
+            .setMaxBytes(READ_BYTES)
+            .build();
+    try {
+      return network
+          .call(Address.parse(source.getAddress()), WireBytes.READ, request, readTimeout)
+          .get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is shutting down");
+    }
+  }
+}

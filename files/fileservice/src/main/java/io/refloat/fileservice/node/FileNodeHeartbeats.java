@@ -1,0 +1,150 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.space.NodeSpace;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeHeartbeatReply;
+import io.refloat.protocol.files.NodeInfo;
+import io.refloat.storage.StorageException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the catalog that this node is alive, where it is, and which copies need repair. */
+final class FileNodeHeartbeats {
+  private static final Logger log = LoggerFactory.getLogger(FileNodeHeartbeats.class);
+
+  private static final Duration EVERY = Duration.ofMillis(250);
+
+  /** Any more are left for the next inventory to show. */
+  private static final int MAX_UNREPORTED = 10_000;
+
+  private final Environment environment;
+  private final Duration patience;
+  private final Network network;
+  private final CatalogClient catalog;
+  private final CopyStore store;
+  private final CopyFolder folder;
+  private final DiskProbe probe;
+  private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
+  private boolean bound;
+  private String namesake = "";
+  private volatile Disk.Space lastSpace;
+  private volatile boolean heard;
+  private final Metrics.Counter damaged;
+
+  FileNodeHeartbeats(
+      Environment environment,
+      Timeouts timeouts,
+      Network network,
+      CatalogClient catalog,
+      CopyStore store,
+      CopyFolder folder,
+      DiskProbe probe) {
+    this.environment = environment;
+    this.patience = timeouts.silence();
+    this.network = network;
+    this.catalog = catalog;
+    this.store = store;
+    this.folder = folder;
+    this.probe = probe;
+    this.bound = folder.identity().isPresent();
+    lastSpace = folder.disk().measure().space();
+    Metrics metrics = environment.metrics();
+    metrics.readiness(() -> heard && !probe.isDead());
+    metrics.gauge(
+        "refloat_disk_dead",
+        "1 if this file node's disk has failed or hung for so long that it counts as dead.",
+        () -> probe.isDead() ? 1 : 0);
+    metrics.gauge(
+        "refloat_disk_free_bytes",
+        "Free space on this file node's disk.",
+        () -> (double) lastSpace.freeBytes());
+    metrics.gauge(
+        "refloat_disk_size_bytes", "The size of that disk.", () -> (double) lastSpace.totalBytes());
+    damaged =
+        metrics.counter(
+            "refloat_damaged_copies_total", "Copies that were found damaged on this disk.");
+  }
+
+  void reportDamage(SegmentId segment, long validLength) {
+    // One that is not here at all has mostly been moved, and its reader has yet to learn of that.
+    damaged.add(folder.size(segment) > 0 ? 1 : 0);
+    if (unreported.size() < MAX_UNREPORTED) {
+      unreported.put(segment, validLength);
+    }
+  }
+
+  /** Beats until the thread is interrupted, and gives {@code pace} the operator's rates. */
+  void run(NodeInfo self, RepairThrottle pace) {
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        folder.requireNotReplaced(); // ends the process, and with it the tokens of hidden copies
+        beat(self, pace);
+        environment.sleep(EVERY);
+        probe.count(EVERY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void beat(NodeInfo self, RepairThrottle pace) {
+    Map<SegmentId, Long> reports = new HashMap<>(unreported);
+    DiskReserve.Reading disk = folder.disk().measure();
+    lastSpace = disk.space();
+    var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
+    heartbeat
+        .getNodeBuilder()
+        .setWritable(!store.hasFailedLately())
+        .setDiskDead(probe.isDead())
+        .setTight(disk.room() != DiskSpace.AMPLE)
+        .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
+    reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
+    try {
+      heartbeat.setCatalog(catalog.id(patience));
+      bindOnce(new FolderIdentity(self.getName(), heartbeat.getCatalog()));
+      network.bindTo(heartbeat.getCatalog());
+      NodeHeartbeatReply reply =
+          catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
+      heard = reply.getNamesake().isEmpty();
+      if (heard) {
+        pace.follow(reply.getRepair());
+        reports.forEach(unreported::remove);
+      } else if (!reply.getNamesake().equals(namesake)) {
+        log.warn("Cannot join while another {} runs at {}", self.getName(), reply.getNamesake());
+      }
+      namesake = reply.getNamesake();
+    } catch (StorageException e) {
+      heard = false;
+      log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
+    }
+  }
+
+  /** Before the first heartbeat, and so before any copy. A full disk must still serve its reads. */
+  private void bindOnce(FolderIdentity identity) {
+    try {
+      if (!bound) {
+        folder.writeIdentity(identity);
+        bound = true;
+      }
+    } catch (IOException e) {
+      store.writeFailed(e);
+    }
+  }
+
+  static HeldCopy heldCopy(SegmentId segment, long length) {
+    return HeldCopy.newBuilder().setSegment(segment.toProto()).setLength(length).build();
+  }
+}

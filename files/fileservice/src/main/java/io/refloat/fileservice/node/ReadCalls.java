@@ -1,0 +1,166 @@
+package io.refloat.fileservice.node;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.BufferShares;
+import io.refloat.protocol.files.ReadManyReply;
+import io.refloat.protocol.files.ReadManyRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Serves reads. The disk is often quicker than the network, so the replies that have yet to leave
+ * are counted, and past a bound readers are sent to another copy.
+ */
+final class ReadCalls implements AutoCloseable {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  /** They wait outside the heap, but are made in it. */
+  private static final long MAX_UNSENT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 3, BufferShares.UNSENT);
+
+  private final String name;
+  private final CopyFolder folder;
+  private final DamageSearches searches;
+  private final Scrubber scrubber;
+  private final DiskThreads threads;
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  ReadCalls(
+      Environment environment,
+      String name,
+      CopyFolder folder,
+      DamageSearches searches,
+      Scrubber scrubber) {
+    this.threads = new DiskThreads(environment, "read", 16);
+    this.name = name;
+    this.folder = folder;
+    this.searches = searches;
+    this.scrubber = scrubber;
+  }
+
+  void readOne(ReadRequest request, StreamObserver<ReadReply> observer) {
+    answer(observer, () -> read(request));
+  }
+
+  void readMany(ReadManyRequest request, StreamObserver<ReadManyReply> observer) {
+    answer(observer, () -> readEach(request));
+  }
+
+  boolean isBusy() {
+    return threads.isBusy();
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  private <R extends MessageLite> void answer(
+      StreamObserver<R> observer, DiskThreads.Work<R> work) {
+    var caller = (ServerCallStreamObserver<R>) observer;
+    var over = new CompletableFuture<Boolean>();
+    caller.setOnCloseHandler(() -> over.complete(true));
+    caller.setOnCancelHandler(() -> over.complete(false));
+    threads
+        .answer(() -> serve(work, over))
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                caller.onError(Status.fromThrowable(failure).asRuntimeException());
+              } else {
+                caller.onNext(reply);
+                caller.onCompleted();
+              }
+            });
+  }
+
+  private <R extends MessageLite> R serve(DiskThreads.Work<R> work, CompletableFuture<Boolean> over)
+      throws IOException {
+    if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
+      throw FileNodeErrors.unavailable("too many replies are waiting to be sent");
+    }
+    R reply = work.run();
+    long size = reply.getSerializedSize();
+    unsentBytes.addAndGet(size);
+    over.thenRun(() -> unsentBytes.addAndGet(-size));
+    return reply;
+  }
+
+  private ReadManyReply readEach(ReadManyRequest request) {
+    var reply = ReadManyReply.newBuilder();
+    long room = MAX_REPLY_BYTES;
+    for (ReadRequest read : request.getReadsList()) {
+      room -= Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
+      if (room < 0) {
+        throw Status.INVALID_ARGUMENT
+            .withDescription("the reads of one call may take at most 4 MiB")
+            .asRuntimeException();
+      }
+      reply.addResults(resultOf(read));
+    }
+    return reply.build();
+  }
+
+  private ReadManyReply.Result.Builder resultOf(ReadRequest request) {
+    try {
+      return ReadManyReply.Result.newBuilder().setReply(read(request));
+    } catch (IOException e) {
+      return failed(FileNodeErrors.diskFailed(e).getStatus());
+    } catch (StatusRuntimeException e) {
+      return failed(e.getStatus());
+    }
+  }
+
+  private static ReadManyReply.Result.Builder failed(Status status) {
+    return ReadManyReply.Result.newBuilder()
+        .setCode(status.getCode().value())
+        .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
+  }
+
+  private ReadReply read(ReadRequest request) throws IOException {
+    FileNodeErrors.checkAddressee(name, request.getNode());
+    if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("a read needs an offset below its limit")
+          .asRuntimeException();
+    }
+    return read(SegmentId.of(request.getSegment()), request);
+  }
+
+  private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {
+    int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
+    try (CopyFile file =
+        request.getSkipBelow() == 0 ? folder.openToRead(segment) : searches.open(segment)) {
+      long offset =
+          request.getSkipBelow() == 0
+              ? request.getOffset()
+              : file.seek(request.getOffset(), request.getLimit(), request.getSkipBelow());
+      Frames frames =
+          file.read(offset, request.getLimit(), maxBytes, Frames.ANY_NUMBER)
+              .below(request.getStopAt() == 0 ? Long.MAX_VALUE : request.getStopAt());
+      if (!frames.range().isEmpty()) {
+        return ReadReply.newBuilder()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .setSkipped(offset - request.getOffset())
+            .build();
+      }
+    } catch (IOException e) {
+      scrubber.suspect(segment);
+      throw e;
+    }
+    scrubber.suspect(segment);
+    throw FileNodeErrors.damaged(segment, request.getOffset());
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.RepairPolicy;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.DeleteCopiesReply;
+import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchReply;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.InventoryReply;
+import io.refloat.protocol.files.InventoryRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Repair's calls to file nodes. */
+record NodeCalls(Network network, Duration timeout) {
+
+  /** Four fetches may share a node's rate. */
+  private static final long SLOWEST_FETCH_BYTES_PER_SECOND =
+      RepairPolicy.LEAST_BYTES_PER_SECOND / 4;
+
+  CompletableFuture<FetchReply> fetch(RepairTask remedy) {
+    var request =
+        FetchRequest.newBuilder()
+            .setNode(remedy.target().name())
+            .setSegment(remedy.segment().id().toProto())
+            .setGentle(remedy.urgency().isGentle())
+            .setLength(remedy.segment().frames().length());
+    for (NodeRecord source : remedy.sources()) {
+      request.addSourcesBuilder().setNode(source.name()).setAddress(source.address().toString());
+    }
+    long charged = request.getLength() * (request.getGentle() ? RepairPolicy.GENTLE_SLOWDOWN : 1);
+    Duration limit = timeout.plusSeconds(charged / SLOWEST_FETCH_BYTES_PER_SECOND);
+    return network.call(
+        remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), limit);
+  }
+
+  /** Completes if that very node is there. */
+  CompletableFuture<FollowReply> ping(NodeRecord node) {
+    var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
+    return network.call(node.address(), CopiesGrpc.getFollowMethod(), nothing, timeout);
+  }
+
+  CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {
+    var request = InventoryRequest.newBuilder().setNode(node.name()).setPage(page).build();
+    return network.call(node.address(), CopiesGrpc.getInventoryMethod(), request, timeout);
+  }
+
+  /** Deletes copies of segments that are gone for good. */
+  CompletableFuture<DeleteCopiesReply> delete(NodeRecord node, List<SegmentId> segments) {
+    return deleteSurplus(node, segments, 0);
+  }
+
+  /** Deletes copies of live segments, unless the node has fetched anything since {@code stamp}. */
+  CompletableFuture<DeleteCopiesReply> deleteSurplus(
+      NodeRecord node, List<SegmentId> segments, long stamp) {
+    var request = DeleteCopiesRequest.newBuilder().setNode(node.name()).setIfStamp(stamp);
+    segments.forEach(segment -> request.addSegments(segment.toProto()));
+    return network.call(node.address(), CopiesGrpc.getDeleteMethod(), request.build(), timeout);
+  }
+}

@@ -1,0 +1,288 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.StoredSegment;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
+
+/**
+ * Decides what is repaired when. One thread does all of it, in {@link #work}, which never waits;
+ * the other methods only leave it a note. It holds the ids of the segments that are in trouble, and
+ * looks at the others only when they change, or in one slow pass when the fleet does.
+ */
+final class RepairScheduler {
+  /** Each copy ends in a commit, and the catalog can make about 9,000 of those a second. */
+  private static final int COPIES_A_SECOND = 2_000;
+
+  private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
+
+  private final Namespace namespace;
+  private final Environment environment;
+  private final FileNodeTracker watch;
+  private final RepairExecutor copier;
+  private final CopysetKeeper copysets;
+  private final DiskBalancer balancer;
+  private final LostSegments lost;
+  private final Signal wake;
+  private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
+  private final Set<SegmentId> inHand = new HashSet<>();
+  private final UnderReplicatedSegments backlog = new UnderReplicatedSegments();
+  private final RepairQueue queue = new RepairQueue();
+  private final TokenBucket commits;
+  private final Map<SegmentId, CopyObservations> evidence = new HashMap<>();
+  private final RunningFetches running = new RunningFetches();
+  private FileNodeSnapshot fleet;
+  private SegmentScan sweep;
+  private boolean sweepAgain;
+
+  RepairScheduler(
+      Namespace namespace,
+      FileNodeTracker watch,
+      CopysetKeeper copysets,
+      DiskBalancer balancer,
+      LostSegments lost,
+      RepairExecutor copier,
+      Signal wake) {
+    this.namespace = namespace;
+    this.watch = watch;
+    this.copier = copier;
+    this.copysets = copysets;
+    this.balancer = balancer;
+    this.lost = lost;
+    this.environment = copier.environment();
+    this.wake = wake;
+    this.commits = new TokenBucket(environment, COPIES_A_SECOND);
+    this.fleet = watch.current();
+    this.sweep = new SegmentScan(namespace);
+  }
+
+  void lookAt(SegmentId id) {
+    notes.add(() -> examine(id));
+  }
+
+  /** Has a copy verified, and made again if need be. One of an open segment waits for the seal. */
+  void suspect(SegmentId id, String node) {
+    notes.add(
+        () -> {
+          revise(id, known -> known.suspecting(node));
+          examine(id);
+        });
+  }
+
+  /**
+   * Says which of a node's unlisted copies may be deleted, and keeps the others in mind as sources.
+   *
+   * @param lengths how much of each copy the node has
+   * @param inventoried the nodes whose missing copies have all been reported here by now
+   */
+  CompletableFuture<List<SegmentId>> surplusAmong(
+      String node, Map<SegmentId, Long> lengths, Set<String> inventoried) {
+    var answer = new CompletableFuture<List<SegmentId>>();
+    notes.add(
+        () -> {
+          var surplus = new ArrayList<SegmentId>();
+          lengths.forEach(
+              (id, length) -> {
+                if (!(namespace.segment(id) instanceof Sealed segment)
+                    || segment.nodes().contains(node)) {
+                  return;
+                }
+                if (canSpareACopy(segment, inventoried)) {
+                  revise(id, known -> known.withoutStray(node));
+                  surplus.add(id);
+                } else if (length >= segment.frames().length()
+                    && !evidenceOf(id).strays().contains(node)) {
+                  revise(id, known -> known.withStray(node).withoutFailures());
+                  examine(id);
+                }
+              });
+          answer.complete(surplus);
+        });
+    wake.raise();
+    return answer;
+  }
+
+  /** While a segment is in hand, an unlisted copy may be about to be listed. */
+  private boolean canSpareACopy(Sealed segment, Set<String> inventoried) {
+    Set<String> suspects = evidenceOf(segment.id()).suspects();
+    return !inHand.contains(segment.id())
+        && segment.nodes().stream()
+                .filter(node -> inventoried.contains(node) && !suspects.contains(node))
+                .count()
+            >= RepairPlanner.COPIES;
+  }
+
+  CompletableFuture<Repair.Progress> progress() {
+    var progress = new CompletableFuture<Repair.Progress>();
+    notes.add(
+        () -> {
+          noticeFleet();
+          boolean surveying = sweepAgain || !sweep.isOver();
+          progress.complete(new Repair.Progress(backlog.totals(), surveying));
+        });
+    wake.raise();
+    return progress;
+  }
+
+  Repair.Missing missing() {
+    return backlog.totals();
+  }
+
+  void work() {
+    noticeFleet();
+    for (Runnable note; (note = notes.poll()) != null; ) {
+      note.run();
+    }
+    if (sweep.isOver() && sweepAgain) {
+      sweep = new SegmentScan(namespace);
+      sweepAgain = false;
+    }
+    sweep.advance(
+        segment -> {
+          if (!RepairPlanner.isPlainlyHealthy(segment, fleet) || backlog.contains(segment.id())) {
+            examine(segment.id());
+          } else {
+            balancer.see(segment, fleet);
+          }
+        });
+    if (copysets.keepUp(fleet) && !watch.isQuietTime()) {
+      if (!running.hasRepairs()) {
+        balancer.plan(fleet, this::examine);
+      }
+      dispatch();
+    }
+  }
+
+  private void noticeFleet() {
+    FileNodeSnapshot now = watch.current();
+    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.givenUp(), now.silent());
+    fleet = now;
+  }
+
+  /** Brings the count up to date, and queues the segment if something can be done for it. */
+  private Optional<RepairTask> examine(SegmentId id) {
+    if (inHand.contains(id)) {
+      return Optional.empty();
+    }
+    StoredSegment segment = namespace.segment(id);
+    revise(id, known -> segment == null ? CopyObservations.NONE : known.listedOn(segment.nodes()));
+    Optional<RepairTask> remedy = Optional.empty();
+    if (segment instanceof Sealed sealed) {
+      remedy = diagnose(sealed);
+    } else {
+      backlog.remove(id);
+      if (segment == null) {
+        lost.remove(id);
+      }
+    }
+    if (remedy.isPresent()) {
+      queue.add(id, remedy.get().urgency(), remedy.get().target().name());
+    } else {
+      queue.remove(id);
+      revise(id, CopyObservations::withoutFailures);
+      balancer.forget(id);
+      if (segment instanceof Sealed sealed && !backlog.contains(id)) {
+        balancer.see(sealed, fleet);
+      }
+    }
+    return remedy;
+  }
+
+  private Optional<RepairTask> diagnose(Sealed segment) {
+    SegmentId id = segment.id();
+    var diagnosis = new RepairPlanner(segment, fleet, evidenceOf(id));
+    backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
+    if (diagnosis.isLost()) {
+      lost.add(id);
+    } else {
+      lost.remove(id);
+    }
+    // The same draw each time, so that its turn at one node is not a reason to queue at another.
+    return diagnosis
+        .remedy(new SplittableRandom(id.random() + evidenceOf(id).failures()))
+        .or(() -> balancer.moveOf(id).flatMap(move -> diagnosis.moveTo(move.copyset())));
+  }
+
+  /** Each is examined afresh, which either begins it, or moves it to a line that has no room. */
+  private void dispatch() {
+    for (var next = queue.next(this::hasRoom); !next.isEmpty(); next = queue.next(this::hasRoom)) {
+      for (SegmentId id : next) {
+        if (!commits.tryAcquire()) {
+          return;
+        }
+        examine(id)
+            .filter(remedy -> hasRoom(remedy.target().name(), remedy.urgency()))
+            .ifPresent(this::begin);
+      }
+    }
+  }
+
+  private boolean hasRoom(String node, RepairPriority urgency) {
+    return running.hasRoom(node, urgency) && !(urgency.isGentle() && fleet.isWaiting());
+  }
+
+  private void begin(RepairTask remedy) {
+    SegmentId id = remedy.segment().id();
+    String target = remedy.target().name();
+    queue.remove(id);
+    inHand.add(id);
+    running.add(remedy);
+    // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.
+    revise(id, known -> known.trusting(target));
+    copier.apply(
+        remedy,
+        evidenceOf(id).failures(),
+        result -> {
+          notes.add(() -> end(remedy, result));
+          wake.raise();
+        });
+  }
+
+  private void end(RepairTask remedy, RepairExecutor.Result result) {
+    SegmentId id = remedy.segment().id();
+    boolean succeeded = result == RepairExecutor.Result.MADE;
+    inHand.remove(id);
+    running.remove(remedy);
+    if (remedy.urgency().isGentle()) {
+      balancer.stepEnded(id, succeeded);
+    }
+    if (succeeded || remedy.urgency().isGentle()) {
+      revise(id, CopyObservations::withoutFailures);
+      examine(id);
+      return;
+    }
+    if (remedy.isInPlace()) {
+      revise(id, known -> known.suspecting(remedy.target().name()));
+    }
+    if (result == RepairExecutor.Result.LACKING) {
+      revise(id, known -> known.withLacking(remedy.target()));
+    }
+    revise(id, CopyObservations::afterFailure);
+    environment.after(RETRIES.after(evidenceOf(id).failures()), () -> lookAt(id));
+  }
+
+  private CopyObservations evidenceOf(SegmentId id) {
+    return evidence.getOrDefault(id, CopyObservations.NONE);
+  }
+
+  private void revise(SegmentId id, UnaryOperator<CopyObservations> change) {
+    CopyObservations now = change.apply(evidenceOf(id));
+    evidence.compute(id, (_, _) -> now.equals(CopyObservations.NONE) ? null : now);
+  }
+}

@@ -1,0 +1,76 @@
+package io.refloat.fileservice.client;
+
+import static io.refloat.protocol.files.RevokeReply.Standing.DAMAGED;
+import static io.refloat.protocol.files.RevokeReply.Standing.FOUND;
+import static io.refloat.protocol.files.RevokeReply.Standing.MISSING;
+import static io.refloat.protocol.files.RevokeReply.Standing.WITNESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.fileservice.client.SealChoice.Testimony;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.RevokeReply.Standing;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SealChoiceTest {
+
+  private int nodes;
+
+  @Test
+  void theShortestWitnessDecidesWhateverOtherCopiesSay() {
+    assertThat(end(says(WITNESS, 7))).contains(7L);
+    assertThat(end(says(WITNESS, 7), says(WITNESS, 5), says(FOUND, 9))).contains(5L);
+    assertThat(end(says(FOUND, 2), says(MISSING, 0), says(WITNESS, 5))).contains(5L);
+  }
+
+  @Test
+  void withNoWitnessTheLongerOfTwoDecides() {
+    assertThat(end(says(FOUND, 2))).isEmpty();
+    assertThat(end(says(FOUND, 2), says(FOUND, 5))).contains(5L);
+  }
+
+  /** Hazard 16: a wiped or corrupt copy says "absent" about an acknowledged entry. */
+  @Test
+  void aMissingOrDamagedCopyCountsOnlyWhenNoneIsLeftToAsk() {
+    assertThat(end(says(MISSING, 0), says(FOUND, 2))).isEmpty();
+    assertThat(end(says(DAMAGED, 1), says(FOUND, 2))).isEmpty();
+    assertThat(end(says(MISSING, 0), says(DAMAGED, 1), says(MISSING, 0))).isEmpty();
+    assertThat(SealChoice.from(List.of(says(MISSING, 0), says(FOUND, 2)), 2)).isPresent();
+  }
+
+  @Test
+  void bytesThatOnlyOneNodeHasMustBeCopied() {
+    assertThat(
+            choose(says(FOUND, 2), says(FOUND, 5))
+                .orElseThrow()
+                .needsCopying(SealChoiceTest::areTwo))
+        .isTrue();
+    assertThat(
+            choose(says(WITNESS, 2), says(FOUND, 5))
+                .orElseThrow()
+                .needsCopying(SealChoiceTest::areTwo))
+        .isFalse();
+    assertThat(choose(says(WITNESS, 0)).orElseThrow().needsCopying(SealChoiceTest::areTwo))
+        .isFalse();
+  }
+
+  private static boolean areTwo(List<FileNodeInfo> holders) {
+    return holders.size() >= 2;
+  }
+
+  private static Optional<SealChoice> choose(Testimony... heard) {
+    return SealChoice.from(List.of(heard), 3);
+  }
+
+  private static Optional<Long> end(Testimony... heard) {
+    return choose(heard).map(choice -> choice.frames().end());
+  }
+
+  private Testimony says(Standing standing, int frames) {
+    var node =
+        new FileNodeInfo("node-" + nodes++, "rack", new Address("host", 1), 1, true, true, false);
+    return new Testimony(node, standing, new FrameRange(frames * 100L, 0, frames));
+  }
+}

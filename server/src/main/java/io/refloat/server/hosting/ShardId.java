@@ -1,4 +1,0 @@
-package io.refloat.server.hosting;
-
-/** Names a shard through all its openings. */
-public record ShardId(long value) {}

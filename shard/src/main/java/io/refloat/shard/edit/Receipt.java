@@ -1,7 +1,0 @@
-package io.refloat.shard.edit;
-
-import io.refloat.shard.model.ChangeId;
-import io.refloat.shard.model.Outcome;
-
-/** What an edit tells its shard besides its cells. */
-public record Receipt(ChangeId id, Outcome.Decided outcome, long pickedTimestamp) {}

@@ -1,2 +1,0 @@
-/** Remembers what became of recent changes, so that a retry is answered and never applied again. */
-package io.refloat.shard.retry;

@@ -1,0 +1,261 @@
+package io.refloat.coordinator;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.procedure.NotActiveException;
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.runner.Runner;
+import io.refloat.procedure.runner.RunnerStatus;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.control.HeartbeatReply;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.inspection.InspectionGrpc;
+import io.refloat.storage.SharedStorage;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator process. Of all that share a storage, one is active and the others follow its
+ * log, ready to take over. None keeps anything on a local disk.
+ */
+public final class Coordinator implements AutoCloseable {
+  private final CoordinatorSettings settings;
+  private final Environment environment;
+  private final Runner<ClusterState, ClusterChange, Effect> runner;
+  private final Network.Listener listener;
+  private final FailoverMonitor lookout;
+  private final LocateWaiters seekers;
+  private final PauseMonitor starvation;
+  private final KnownCoordinators known;
+  private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
+  private final SharedStorage storage;
+  private volatile boolean hasHeardAServer;
+
+  /**
+   * Starts as a standby, and returns at once. The caller closes the network and the storage, after
+   * the coordinator.
+   */
+  public static Coordinator start(
+      CoordinatorSettings settings,
+      Environment environment,
+      Network network,
+      SharedStorage storage) {
+    return new Coordinator(settings, environment, network, storage);
+  }
+
+  private Coordinator(
+      CoordinatorSettings settings,
+      Environment environment,
+      Network network,
+      SharedStorage storage) {
+    this.settings = settings;
+    this.storage = storage;
+    seekers = new LocateWaiters(environment);
+    starvation = new PauseMonitor(environment, settings.timeouts());
+    known = new KnownCoordinators(environment, settings.timeouts());
+    this.environment = environment;
+    // The port comes first. Holding it proves that an earlier process of this address is dead, and
+    // a second one started by mistake fails here without having deposed the first.
+    var started = new CompletableFuture<Runner<ClusterState, ClusterChange, Effect>>();
+    listener = network.listen(settings.listen(), routes(started));
+    Address address =
+        settings.advertised().port() == 0 ? listener.address() : settings.advertised();
+    var identity = KnownCoordinators.identity(settings.name(), settings.rack(), address);
+    known.setOwn(identity);
+    runner =
+        Runner.start(
+            environment,
+            storage,
+            new ClusterDomain(),
+            engine ->
+                lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
+            settings.log(address));
+    started.complete(runner);
+    registerMetrics(environment.metrics(), runner);
+    lookout =
+        new FailoverMonitor(
+            runner,
+            identity,
+            known,
+            seekers,
+            starvation,
+            environment,
+            network,
+            settings.timeouts());
+  }
+
+  /** Where it listens. */
+  public Address address() {
+    return listener.address();
+  }
+
+  /** Whether it is active, and how much of the procedure log it has read and written. */
+  public RunnerStatus status() {
+    return runner.status();
+  }
+
+  /**
+   * The durable state of the cluster, for {@link Invariants}.
+   *
+   * @throws NotActiveException if this is a standby
+   */
+  public CompletableFuture<ClusterImage> image() {
+    return runner.engine().transact(transaction -> transaction.state().image());
+  }
+
+  /** The same, but only if no procedure is live at that very moment. */
+  public CompletableFuture<Optional<ClusterImage>> imageAtRest() {
+    return runner
+        .engine()
+        .transact(
+            view ->
+                view.running() + view.queued() == 0
+                    ? Optional.of(view.state().image())
+                    : Optional.empty());
+  }
+
+  /** Completes after {@link #close}, and fails if it had to stop, as for a damaged log. */
+  public CompletableFuture<@Nullable Void> stopped() {
+    return runner.stopped();
+  }
+
+  /** Hands over to a standby, if this one is active. */
+  @Override
+  public void close() {
+    lookout.close();
+    starvation.close();
+    runner.close();
+    listener.close();
+  }
+
+  private static void registerMetrics(Metrics metrics, Runner<?, ?, ?> runner) {
+    // A standby is ready once it follows the log, from which it would take over.
+    metrics.readiness(() -> runner.status().generation() > 0);
+    metrics.gauge(
+        "refloat_coordinator_active",
+        "1 if this coordinator is the active one.",
+        () -> runner.status().active() ? 1 : 0);
+    metrics.gauge(
+        "refloat_coordinator_generation",
+        "Rises with each takeover.",
+        () -> (double) runner.status().generation());
+    metrics.counter(
+        "refloat_procedure_records_total",
+        "Records written to the procedure log.",
+        () -> runner.status().recordsWritten());
+  }
+
+  private CoordinatorLeader lead(
+      Term term, CompletableFuture<Runner<ClusterState, ClusterChange, Effect>> started) {
+    term.network().bindTo(storage.clusterId());
+    started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
+    var next = new CoordinatorLeader(term, settings, known::clocks, () -> leadership.set(null));
+    leadership.set(next);
+    return next;
+  }
+
+  private Routes routes(CompletableFuture<Runner<ClusterState, ClusterChange, Effect>> started) {
+    var routes = new Routes();
+    routes.add(
+        AdminGrpc.getLocateMethod(),
+        ask -> {
+          known.askedBy(ask);
+          return started.thenCompose(
+              it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status())));
+        });
+    add(
+        routes,
+        InspectionGrpc.getGetOverviewMethod(),
+        (to, _) -> to.inspection.overview(known.all()));
+    add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
+    add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
+    add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
+    add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
+    add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
+    add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));
+    add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
+    add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
+    add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
+    add(routes, AdminGrpc.getListLossesMethod(), (to, ask) -> to.checks.listLosses(ask));
+    add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
+    add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
+    add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
+    add(routes, MembershipGrpc.getWitnessMethod(), (to, it) -> to.membership.witness(it));
+    add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
+    add(
+        routes,
+        MembershipGrpc.getRecordManifestMethod(),
+        (to, ask) -> to.membership.recordManifest(ask));
+    return routes;
+  }
+
+  private CompletableFuture<HeartbeatReply> heartbeat(
+      CoordinatorLeader to, HeartbeatRequest request) {
+    hasHeardAServer = true;
+    return to.membership.heartbeat(request);
+  }
+
+  /** Adds a route that only the active coordinator answers. */
+  private <Q, R> void add(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      BiFunction<CoordinatorLeader, Q, CompletableFuture<R>> handler) {
+    routes.add(
+        method,
+        request -> {
+          CoordinatorLeader active = leadership.get();
+          CompletableFuture<R> reply =
+              active == null
+                  ? CompletableFuture.failedFuture(
+                      new NotActiveException(settings.name() + " is a standby"))
+                  : handler.apply(active, request);
+          return reply.exceptionallyCompose(why -> CompletableFuture.failedFuture(forCaller(why)));
+        });
+  }
+
+  private static Throwable forCaller(Throwable failure) {
+    return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+      case NotActiveException e ->
+          Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+      case OverloadedException e ->
+          Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()).asRuntimeException();
+      case null, default -> failure;
+    };
+  }
+
+  private LocateReply locate(RunnerStatus status) {
+    // Storage gives its id without blocking once it has answered any call.
+    long clusterId = status.generation() > 0 ? storage.clusterId() : ClusterBinding.UNKNOWN;
+    return LocateReply.newBuilder()
+        .setName(settings.name())
+        .setRack(settings.rack())
+        .setActive(status.active())
+        .setClusterId(clusterId)
+        .addAllStorage(storage.addresses())
+        .setWithoutServers(!hasHeardAServer)
+        .setGeneration(status.generation())
+        .setWallMicros(environment.wallMicros())
+        .setStarvedPercent(starvation.percent())
+        .setRecordsRead(status.recordsRead())
+        .setRecordsWritten(status.recordsWritten())
+        .build();
+  }
+}

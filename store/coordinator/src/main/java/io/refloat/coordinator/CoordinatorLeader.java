@@ -1,0 +1,183 @@
+package io.refloat.coordinator;
+
+import io.refloat.coordinator.api.AdminService;
+import io.refloat.coordinator.api.CheckService;
+import io.refloat.coordinator.api.ClusterMetrics;
+import io.refloat.coordinator.api.InspectionService;
+import io.refloat.coordinator.api.MapService;
+import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.api.OfflineHistory;
+import io.refloat.coordinator.api.OperationLog;
+import io.refloat.coordinator.assignment.AssignmentDriver;
+import io.refloat.coordinator.assignment.LeaseExpiries;
+import io.refloat.coordinator.assignment.SchemaSpreader;
+import io.refloat.coordinator.assignment.WalSplitPlanner;
+import io.refloat.coordinator.balancing.Balancer;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.Evictions;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.LivenessMonitor;
+import io.refloat.coordinator.gc.GarbageCollector;
+import io.refloat.coordinator.gc.UnreferencedFileScan;
+import io.refloat.coordinator.placement.PlacementGate;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.WalFencer;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.procedure.Leader;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.TimeWire;
+import io.refloat.storage.ClockReading;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * The active coordinator's parts, wired together. One is made for each term and dropped at its end,
+ * so this holds everything that is not durable.
+ */
+final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Effect> {
+  private final Term term;
+  private final Runnable onEnd;
+  private final ReportedLoads loads = new ReportedLoads();
+  private final OfflineHistory offlineHistory = new OfflineHistory();
+  private final Timekeeping time;
+  private final LivenessMonitor vigil;
+  private final AssignmentDriver assignments;
+  private final Balancer balancer;
+  private final WalFencer deadLogs;
+  private final ClusterMetrics metrics;
+  private final OperationLog operationLog;
+  private final Set<IncarnationId> changedServers = new LinkedHashSet<>();
+
+  final MembershipService membership;
+  final AdminService admin;
+  final MapService maps;
+  final CheckService checks;
+  final InspectionService inspection;
+
+  CoordinatorLeader(
+      Term term,
+      CoordinatorSettings settings,
+      Supplier<List<ClockReading>> coordinatorsClocks,
+      Runnable onEnd) {
+    this.term = term;
+    this.onEnd = onEnd;
+    metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
+    operationLog = new OperationLog(term.environment().metrics());
+    String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
+    time = new Timekeeping(term, coordinatorsClocks, machine, settings.trustClocks());
+    var detector = new FailureDetector(term.timeouts(), term.nanos());
+    var evictions = new Evictions(term.environment().metrics());
+    var muster = new PlacementGate(detector, term.timeouts());
+    var leases = new LeaseExpiries(term.environment());
+    vigil = new LivenessMonitor(term, detector, evictions);
+    var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
+    assignments =
+        new AssignmentDriver(term, detector, muster, loads, leases, tails, time::nowMicros);
+    balancer =
+        new Balancer(
+            term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
+    deadLogs = new WalFencer(term, leases, loads);
+    membership = new MembershipService(term.engine(), detector, evictions, loads, time);
+    checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
+    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
+    inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
+    maps = new MapService(term.engine(), term.environment());
+  }
+
+  /** Carries on from the state, as if all that is unsettled in it had just changed. */
+  @Override
+  public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    time.begin(transaction);
+    state.observe(this::touched);
+    state.servers().latest().forEach(server -> touched(server.incarnation()));
+    state.shards().stream()
+        .filter(shard -> !shard.isSettled() || shard.isOnProbation())
+        .forEach(it -> touched(it.id()));
+    react(transaction, List.of());
+    tick(transaction);
+    new GarbageCollector(term).collect(transaction);
+    new UnreferencedFileScan(term).schedule(transaction);
+  }
+
+  @Override
+  public void react(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<ClusterChange> changes) {
+    ClusterState state = transaction.state();
+    for (IncarnationId server : changedServers) {
+      vigil.follow(state, server);
+      // A dead server's last report is what tells how busy its orphans will be.
+      if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
+        loads.forget(server);
+      }
+    }
+    if (!changedServers.isEmpty()) {
+      // A death's shards may all be back before the next tick.
+      offlineHistory.sample(transaction);
+    }
+    changedServers.clear();
+    for (ClusterChange change : changes) {
+      balancer.changed(state, change);
+      if (change instanceof ClusterChange.RecoveryEnded(var server, _)) {
+        state.servers().recoveries().stream()
+            .filter(recovery -> recovery.incarnation().equals(server))
+            .forEach(it -> transaction.send(new Effect.Start(() -> operationLog.recovered(it))));
+      }
+    }
+    assignments.settle(transaction);
+  }
+
+  @Override
+  public void perform(List<Effect> effects) {
+    for (Effect effect : effects) {
+      switch (effect) {
+        case Effect.FenceLog(var server) -> deadLogs.fence(server);
+        case Effect.SalvageLog order -> deadLogs.salvage(order);
+        case Effect.SpreadSchema(var table, _) ->
+            term.engine().post(new SchemaSpreader(term, table)::spread);
+        case Effect.Start(var call) -> call.run();
+      }
+    }
+  }
+
+  @Override
+  public void ended(ProcedureStatus outcome) {
+    operationLog.ended(outcome);
+    balancer.ended(outcome);
+  }
+
+  @Override
+  public void end() {
+    term.metrics().end();
+    onEnd.run();
+  }
+
+  private void touched(Object key) {
+    if (key instanceof ShardId shard) {
+      assignments.changed(shard);
+      offlineHistory.shardChanged();
+    } else if (key instanceof IncarnationId server) {
+      changedServers.add(server);
+    }
+  }
+
+  private void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    // First, since the engine survives work that throws, and nothing else would tick again. A mere
+    // timer would overtake the signs of life that wait for a busy core, and find servers silent.
+    transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
+    metrics.update(transaction);
+    offlineHistory.sample(transaction);
+    time.tick(transaction);
+    assignments.tick(transaction);
+    vigil.tick(transaction);
+    balancer.tick(transaction);
+  }
+}

@@ -1,0 +1,163 @@
+package io.refloat.coordinator;
+
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.procedure.runner.Runner;
+import io.refloat.procedure.runner.RunnerStatus;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CoordinatorIdentity;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.LocateRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a standby take over as soon as the active coordinator's process is gone, rather than when
+ * its log has been silent for long enough. The log gives that process's address as its name.
+ *
+ * <p>It also takes over from one that says that it hardly runs, if this process runs well, and from
+ * one that no server has found, if callers who cannot find it come here.
+ */
+final class FailoverMonitor implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(FailoverMonitor.class);
+
+  /** From a process that has never answered, a refusal may be left over from its predecessor. */
+  private static final int REFUSALS_FROM_A_STRANGER = 4;
+
+  private final Runner<?, ?, ?> runner;
+  private final CoordinatorIdentity own;
+  private final KnownCoordinators known;
+  private final LocateWaiters seekers;
+  private final PauseMonitor starvation;
+  private final Environment environment;
+  private final Network network;
+  private final Duration timeout;
+  private final Duration silence;
+  private volatile boolean closed;
+
+  // Each look begins when the one before has ended.
+  private long generation;
+  private boolean hasAnswered;
+  private boolean isAnswering;
+  private int refusals;
+  private boolean hasBeenActive;
+  private long unfoundSinceNanos;
+
+  FailoverMonitor(
+      Runner<?, ?, ?> runner,
+      CoordinatorIdentity own,
+      KnownCoordinators known,
+      LocateWaiters seekers,
+      PauseMonitor starvation,
+      Environment environment,
+      Network network,
+      Timeouts timeouts) {
+    this.runner = runner;
+    this.own = own;
+    this.known = known;
+    this.seekers = seekers;
+    this.starvation = starvation;
+    this.environment = environment;
+    this.network = network;
+    this.timeout = timeouts.late();
+    this.silence = timeouts.silence();
+    lookLater();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void lookLater() {
+    if (!closed) {
+      environment.after(FailureDetector.TICK, this::look);
+    }
+  }
+
+  private void look() {
+    RunnerStatus status = runner.status();
+    hasBeenActive |= status.active();
+    if (status.generation() != generation) {
+      generation = status.generation();
+      hasAnswered = false;
+      isAnswering = false;
+      refusals = 0;
+    }
+    if (status.activeName().isEmpty() || status.activeName().equals(own.getAddress())) {
+      lookLater();
+      return;
+    }
+    Address active = Address.parse(status.activeName());
+    // A process that dies breaks the call that it holds, so there is no need to ask often.
+    Duration hold = isAnswering ? timeout : Duration.ZERO;
+    var request =
+        LocateRequest.newBuilder()
+            .setStandby(own)
+            .setWallMicros(environment.wallMicros())
+            .setKnownGeneration(Long.MAX_VALUE)
+            .setWaitMillis((int) hold.toMillis())
+            .build();
+    network
+        .call(active, AdminGrpc.getLocateMethod(), request, timeout.plus(hold))
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure == null) {
+                known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
+                relieveIfStarved(reply);
+                relieveIfUnfound(reply);
+              }
+              saw(active, failure);
+            });
+  }
+
+  private void relieveIfStarved(LocateReply reply) {
+    if (reply.getActive() && starvation.shouldRelieve(reply.getStarvedPercent())) {
+      log.warn(
+          "Taking over from {}, which has lately been without a processor {}% of the time",
+          reply.getName(), reply.getStarvedPercent());
+      runner.takeOverFrom(reply.getGeneration());
+    }
+  }
+
+  /**
+   * Callers ask only the coordinators in their lists, and the active one may be in none. Whoever
+   * takes over is found by those who asked, so this does not go back and forth.
+   */
+  private void relieveIfUnfound(LocateReply reply) {
+    boolean missed = seekers.takeMissed();
+    if (!isAnswering || !reply.getActive() || !reply.getWithoutServers()) {
+      unfoundSinceNanos = environment.nanos();
+    } else if (missed && environment.since(unfoundSinceNanos).compareTo(silence) >= 0) {
+      log.warn(
+          "Taking over from {}, which no server has reported to and callers cannot find; is it in their lists of coordinators?",
+          reply.getName());
+      runner.takeOverFrom(generation);
+    }
+  }
+
+  private void saw(Address active, @Nullable Throwable failure) {
+    isAnswering = failure == null;
+    hasAnswered |= isAnswering;
+    refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;
+    // Two coordinators with a firewall between them must not depose each other for ever.
+    if (hasAnswered ? refusals > 0 : refusals >= REFUSALS_FROM_A_STRANGER && !hasBeenActive) {
+      network.askOthersAbout(active).thenAccept(this::heardFromOthers);
+    } else {
+      lookLater();
+    }
+  }
+
+  /** A needless takeover costs little, so only somebody who reaches it stands in the way. */
+  private void heardFromOthers(Network.Opinion opinion) {
+    if (opinion != Network.Opinion.REACHED) {
+      runner.takeOverFrom(generation);
+    }
+    lookLater();
+  }
+}

@@ -1,0 +1,263 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.balancing.Balancer;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.AbandonLost;
+import io.refloat.coordinator.operations.Refusable;
+import io.refloat.coordinator.operations.Refusal;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Loss;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Token;
+import io.refloat.procedure.View;
+import io.refloat.protocol.admin.CancelReply;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.ListOperationsReply;
+import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListShardSizesReply;
+import io.refloat.protocol.admin.ListShardSizesRequest;
+import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.storage.SharedStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Operators submit operations, follow them, and ask how the cluster is. */
+public final class AdminService {
+  /** The engine keeps these until their time is up, whether or not their callers still wait. */
+  private static final int MOST_HELD_CALLS =
+      (int) Math.min(Runtime.getRuntime().maxMemory() >> 15, 50_000);
+
+  private static final int USUAL_PAGE = 1_000;
+  private static final int LONGEST_PAGE = 10_000;
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  /** As they are on the wire or in the log. As objects, short split keys take ten times that. */
+  private static final long MOST_ARGUMENT_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
+  /** The engine bounds the memory of all operations, which is enough for those of usual size. */
+  private static final int USUAL_ARGUMENT_BYTES = 512;
+
+  /** Of the large submissions that are on their way to the core or the log. */
+  private final AtomicLong submittingBytes = new AtomicLong();
+
+  private final Semaphore heldCalls = new Semaphore(MOST_HELD_CALLS);
+  private final Listings listings;
+  private final Engine<ClusterState, ClusterChange, Effect> engine;
+  private final SharedStorage storage;
+  private final ReportedLoads loads;
+
+  private final Balancer balancer;
+  private final CheckService checks;
+
+  public AdminService(
+      Engine<ClusterState, ClusterChange, Effect> engine,
+      SharedStorage storage,
+      ReportedLoads loads,
+      Balancer balancer,
+      CheckService checks) {
+    this.checks = checks;
+    this.loads = loads;
+    this.balancer = balancer;
+    this.storage = storage;
+    this.engine = engine;
+    listings = new Listings(engine);
+  }
+
+  /** Room is judged by what came before, so that the largest operation can always have its turn. */
+  public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    int bytes = request.getSerializedSize();
+    if (bytes <= USUAL_ARGUMENT_BYTES) {
+      return record(request, Long.MAX_VALUE);
+    }
+    long before = submittingBytes.getAndAdd(bytes);
+    CompletableFuture<SubmitReply> reply;
+    try {
+      requireRoom(before, MOST_ARGUMENT_BYTES);
+      reply = record(request, MOST_ARGUMENT_BYTES);
+    } catch (RuntimeException e) {
+      reply = CompletableFuture.failedFuture(e);
+    }
+    return reply.whenComplete((_, _) -> submittingBytes.addAndGet(-bytes));
+  }
+
+  private static void requireRoom(long takenBytes, long mostBytes) {
+    if (takenBytes >= mostBytes) {
+      throw new OverloadedException("too many large operations are waiting already");
+    }
+  }
+
+  /**
+   * The token comes first: a retry must not be refused because its first try has succeeded. Nor may
+   * a late copy succeed where the first was refused, so a refusal uses up its token too, as an
+   * operation that is rolled back before its first step.
+   */
+  private CompletableFuture<SubmitReply> record(SubmitRequest request, long mostLiveBytes) {
+    Token token = OperationParser.token(request);
+    Duration deadline = OperationParser.deadline(request);
+    String submitter = OperationParser.submitter(request);
+    return operationOf(request, token)
+        .thenCompose(
+            operation ->
+                engine.transact(
+                    transaction -> {
+                      Optional<ProcedureId> earlier = transaction.submitted(token);
+                      if (earlier.isPresent()) {
+                        return new Submission(earlier.get(), Optional.empty());
+                      }
+                      requireRoom(transaction.liveBytes(), mostLiveBytes);
+                      Optional<Refusal> refusal = operation.refusal(transaction.state());
+                      ProcedureId id = transaction.submit(operation, token, deadline);
+                      transaction.attribute(id, submitter);
+                      refusal.ifPresent(it -> transaction.cancel(id, it.message()));
+                      return new Submission(id, refusal);
+                    }))
+        .thenApply(Submission::reply);
+  }
+
+  /**
+   * Only storage can say what is lost, and the core's thread must not wait for it. A retry is no
+   * new order, and must not give up what has been lost since.
+   */
+  private CompletableFuture<Refusable> operationOf(SubmitRequest request, Token token) {
+    if (!request.hasAbandonLost()) {
+      return CompletableFuture.completedFuture(OperationParser.operation(request));
+    }
+    List<String> paths = OperationParser.lostPaths(request);
+    return engine
+        .transact(view -> view.submitted(token).isPresent())
+        .thenCompose(
+            retry ->
+                retry
+                    ? CompletableFuture.completedFuture(List.<Loss>of())
+                    : checks.acceptLossesAmong(paths))
+        .thenApply(AbandonLost::new);
+  }
+
+  public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
+    var id = new ProcedureId(request.getId());
+    if (!heldCalls.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new OverloadedException(MOST_HELD_CALLS + " callers wait for operations already"));
+    }
+    return engine
+        .watch(
+            id,
+            waitOf(request.getWaitMillis()),
+            view -> view.procedure(id).map(ProcedureStatus::ended).orElse(true),
+            view -> view.procedure(id))
+        .whenComplete((_, _) -> heldCalls.release())
+        .thenApply(status -> StatusViews.operation(status.orElseThrow(() -> unknown(id))));
+  }
+
+  public CompletableFuture<ListOperationsReply> listOperations(ListOperationsRequest request) {
+    var after = new ProcedureId(request.getAfterId());
+    int limit = request.getLimit() <= 0 ? USUAL_PAGE : Math.min(request.getLimit(), LONGEST_PAGE);
+    return listings.make(
+        view -> {
+          var reply = ListOperationsReply.newBuilder();
+          int bytes = 0;
+          for (ProcedureStatus status :
+              request.getLatestEnded()
+                  ? view.latestEnded(limit)
+                  : view.procedures(after, limit, request.getOnlyLive())) {
+            Operation operation = StatusViews.operation(status);
+            reply.addOperations(operation);
+            bytes += operation.getSerializedSize();
+            if (bytes >= PAGE_BYTES) {
+              break;
+            }
+          }
+          return reply.build();
+        });
+  }
+
+  public CompletableFuture<CancelReply> cancel(CancelRequest request) {
+    var id = new ProcedureId(request.getId());
+    String reason =
+        "cancelled" + OperationParser.canceller(request).map(it -> " by " + it).orElse("");
+    return engine.transact(
+        transaction -> {
+          if (transaction.procedure(id).isEmpty()) {
+            throw unknown(id);
+          }
+          return CancelReply.newBuilder().setAccepted(transaction.cancel(id, reason)).build();
+        });
+  }
+
+  public CompletableFuture<ListTablesReply> listTables() {
+    return listings.make(view -> StatusViews.tables(view.state()));
+  }
+
+  public CompletableFuture<ListShardSizesReply> listShardSizes(ListShardSizesRequest request) {
+    String name = OperationParser.name("table", request.getTable());
+    RowKey from = OperationParser.key(request.getFromKey());
+    return listings.make(
+        view ->
+            view.state()
+                .tableNamed(name)
+                .filter(table -> table.stage() == TableState.Stage.SERVING)
+                .map(table -> StatusViews.shardSizes(view.state(), table, from, loads))
+                .orElseThrow(
+                    Status.NOT_FOUND.withDescription("there is no table '" + name + "'")
+                        ::asRuntimeException));
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return engine.transact(this::status);
+  }
+
+  ClusterStatus status(View<ClusterState> view) {
+    return StatusViews.status(view, engine.generation(), storage, loads).toBuilder()
+        .addAllAutomations(balancer.status(view.state()))
+        .setTimeInDoubt(view.state().time().inDoubt())
+        .build();
+  }
+
+  static Duration waitOf(int millis) {
+    return Duration.ofMillis(Math.min(Integer.toUnsignedLong(millis), LONGEST_WAIT.toMillis()));
+  }
+
+  private static StatusRuntimeException unknown(ProcedureId id) {
+    return Status.NOT_FOUND
+        .withDescription("there is no operation " + id + ", or it ended too long ago")
+        .asRuntimeException();
+  }
+
+  private static Status statusOf(Refusal refusal) {
+    Status status =
+        switch (refusal.kind()) {
+          case INVALID -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+        };
+    return status.withDescription(refusal.message());
+  }
+
+  private record Submission(ProcedureId id, Optional<Refusal> refusal) {
+    SubmitReply reply() {
+      if (refusal.isPresent()) {
+        throw statusOf(refusal.get()).asRuntimeException();
+      }
+      return SubmitReply.newBuilder().setId(id.value()).build();
+    }
+  }
+}

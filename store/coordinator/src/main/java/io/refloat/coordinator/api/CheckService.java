@@ -1,0 +1,124 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.Invariants;
+import io.refloat.coordinator.state.Loss;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.CheckReply;
+import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.protocol.admin.ListLossesRequest;
+import io.refloat.storage.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the cluster's {@link Invariants}, and that shared storage has every file and log that
+ * the state names. It changes nothing, and asks of the core's thread only an image or two.
+ */
+public final class CheckService {
+  private static final int MOST_REPORTED = 1_000;
+
+  private final Term term;
+  private final LossSurvey losses;
+  private final Function<IncarnationId, Optional<String>> fenceTrouble;
+  private @Nullable CompletableFuture<ListLossesReply> latestGlance;
+  private @Nullable CompletableFuture<CheckReply> latest;
+
+  /**
+   * {@code fenceTrouble} says why a dead server's log could not be fenced, if so, and {@code
+   * isBeingGivenUp} whether an operator's order to give it up is under way.
+   */
+  public CheckService(
+      Term term,
+      Function<IncarnationId, Optional<String>> fenceTrouble,
+      Predicate<IncarnationId> isBeingGivenUp) {
+    this.fenceTrouble = fenceTrouble;
+    this.term = term;
+    this.losses = new LossSurvey(term, isBeingGivenUp);
+  }
+
+  /** Callers who come while a check runs share it, so a retry does not begin it again. */
+  public synchronized CompletableFuture<CheckReply> check() {
+    if (latest == null || latest.isDone()) {
+      latest =
+          term.engine()
+              .transact(view -> new Moment(view.state().image(), view.running() + view.queued()))
+              .thenCompose(moment -> inBackground(() -> verify(moment)));
+    }
+    return latest.copy();
+  }
+
+  public synchronized CompletableFuture<ListLossesReply> listLosses(ListLossesRequest request) {
+    if (request.getThorough()) {
+      return check().thenApply(CheckReply::getLosses);
+    }
+    if (latestGlance == null || latestGlance.isDone()) {
+      latestGlance = inBackground(losses::glance);
+    }
+    return latestGlance.copy();
+  }
+
+  /** Those of the paths that are lost just now, which an operator is giving up. */
+  CompletableFuture<List<Loss>> acceptLossesAmong(List<String> paths) {
+    return inBackground(() -> losses.acceptAmong(Set.copyOf(paths)));
+  }
+
+  private CheckReply verify(Moment moment) {
+    ClusterImage image = moment.image();
+    var violations = new ArrayList<>(Invariants.violations(image));
+    if (moment.liveOperations() == 0) {
+      violations.addAll(Invariants.leftovers(image));
+    }
+    Set<String> unlisted = losses.unlisted(image);
+    LossSurvey.Findings lost = losses.survey(unlisted);
+    Set<String> stillNamed = unlisted.isEmpty() ? Set.of() : LossSurvey.neededBy(lost.image());
+    var needed = new TreeSet<String>();
+    unlisted.stream().filter(stillNamed::contains).forEach(needed::add);
+    lost.losses().forEach(loss -> needed.add(loss.path()));
+    for (String path : needed) {
+      String why = unlisted.contains(path) ? "is missing from shared storage" : "cannot be read";
+      violations.add(path + " is needed, but " + why);
+    }
+    for (IncarnationId server : LossSurvey.unfenced(lost.image())) {
+      String path = StorageLayout.serverLog(server.value());
+      fenceTrouble
+          .apply(server)
+          .filter(_ -> !needed.contains(path))
+          .ifPresent(why -> violations.add(path + " is needed, but cannot be fenced: " + why));
+    }
+    return CheckReply.newBuilder()
+        .setShards(image.shards().size())
+        .setFiles(image.namedFiles().size())
+        .setLosses(LossReport.of(lost))
+        .setLiveOperations(moment.liveOperations())
+        .setFound(violations.size())
+        .addAllViolations(violations.subList(0, Math.min(violations.size(), MOST_REPORTED)))
+        .build();
+  }
+
+  /** Storage that does not answer is a reason to ask again. */
+  private <R> CompletableFuture<R> inBackground(Supplier<R> work) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return work.get();
+          } catch (StorageException e) {
+            throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+          }
+        },
+        task -> term.environment().start("check", task));
+  }
+
+  private record Moment(ClusterImage image, int liveOperations) {}
+}

@@ -1,0 +1,214 @@
+package io.refloat.coordinator.api;
+
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.CheckpointRef;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.FencedWalState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.Loss;
+import io.refloat.coordinator.state.LossIndex;
+import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LostData;
+import io.refloat.storage.LostData.Entries;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds what shards need and shared storage has lost. Its methods block, and fail with a {@link
+ * StorageException}; they ask of the core's thread only an image or two.
+ *
+ * <p>What has been given up stays listed while it holds up a shard, since its salvage may be
+ * waiting for a file node which only another order can give up.
+ *
+ * @param isBeingGivenUp whether an operator's order to give up a server's log is under way
+ */
+record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
+  private static final int PAGE = 4096;
+
+  /** The losses from which some shard of the image suffers. */
+  record Findings(ClusterImage image, List<Loss> losses) {}
+
+  /** Only what storage knows to be lost, which takes one call if that is nothing. */
+  ListLossesReply glance() {
+    Map<String, List<Entries>> lost = unreadable();
+    return lost.isEmpty()
+        ? ListLossesReply.getDefaultInstance()
+        : LossReport.of(findingsIn(image(), lost, _ -> false));
+  }
+
+  /**
+   * Also takes those that {@link #unlisted} gave for lost, and looks at the end of each dead log.
+   */
+  Findings survey(Set<String> unlisted) {
+    Map<String, List<Entries>> lost = unreadable();
+    unlisted.forEach(path -> lost.put(path, List.of(Entries.ALL)));
+    // A file is rightly deleted meanwhile, but only once the state no longer names it.
+    return findingsIn(image(), lost, this::lacksLastSpan);
+  }
+
+  /** Those of the paths that are lost, once storage has recorded what is given up with them. */
+  List<Loss> acceptAmong(Set<String> paths) {
+    List<Loss> losses = among(paths);
+    var salvaged = new HashSet<StoragePath>();
+    for (Loss loss : losses) {
+      salvaged.add(new StoragePath(loss.path()));
+      if (loss.kind() == Loss.Kind.RUNS) { // whose edits are then sought in the log
+        salvaged.add(new StoragePath(StorageLayout.serverLog(loss.server().value())));
+      }
+    }
+    term.storage().acceptLoss(salvaged);
+    return losses;
+  }
+
+  private List<Loss> among(Set<String> paths) {
+    Set<String> unlisted = neededBy(image());
+    unlisted.retainAll(paths);
+    unlisted.removeAll(unreadable().keySet());
+    unlisted.removeIf(path -> term.storage().list(path, "", 1).contains(new StoragePath(path)));
+    return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
+  }
+
+  /** What the image refers to, and storage does not list. */
+  Set<String> unlisted(ClusterImage image) {
+    Set<String> paths = neededBy(image);
+    for (String folder : StorageLayout.FOLDERS) {
+      List<StoragePath> page = term.storage().list(folder, "", PAGE);
+      while (!page.isEmpty()) {
+        page.forEach(path -> paths.remove(path.name()));
+        page = term.storage().list(folder, page.getLast().name(), PAGE);
+      }
+    }
+    return paths;
+  }
+
+  ClusterImage image() {
+    return term.engine().transact(view -> view.state().image()).join();
+  }
+
+  /** Nobody reads a dead log that has no tail, as one that was given up has not. */
+  static Set<String> neededBy(ClusterImage image) {
+    Set<String> needed = image.namedFiles();
+    image.deadLogs().stream()
+        .filter(log -> log.tail().isEmpty())
+        .forEach(log -> needed.remove(log.path()));
+    needed.removeAll(givenUpRuns(image));
+    unfenced(image).forEach(server -> needed.add(StorageLayout.serverLog(server.value())));
+    return needed;
+  }
+
+  private static Set<String> givenUpRuns(ClusterImage image) {
+    return image.deadLogs().stream()
+        .flatMap(FencedWalState::lostRunPaths)
+        .collect(Collectors.toSet());
+  }
+
+  /** A server is given shards only once it has a log. */
+  static List<IncarnationId> unfenced(ClusterImage image) {
+    return image.recoveries().stream()
+        .filter(recovery -> recovery.needsLog() && !recovery.orphans().isEmpty())
+        .map(RecoveryState::incarnation)
+        .toList();
+  }
+
+  private Map<String, List<Entries>> unreadable() {
+    var lost = new LinkedHashMap<String, List<Entries>>();
+    List<LostData> page = term.storage().listLost("", PAGE);
+    while (!page.isEmpty()) {
+      page.forEach(data -> lost.put(data.path().name(), data.entries()));
+      page = term.storage().listLost(page.getLast().path().name(), PAGE);
+    }
+    return lost;
+  }
+
+  private Findings findingsIn(
+      ClusterImage image,
+      Map<String, List<Entries>> lost,
+      Predicate<FencedWalState> lacksLastSpan) {
+    var losses = new ArrayList<Loss>();
+    for (IncarnationId server : unfenced(image)) {
+      String path = StorageLayout.serverLog(server.value());
+      List<Entries> parts = lost.get(path);
+      if (parts != null && (parts.contains(Entries.ALL) || isBeingGivenUp.test(server))) {
+        losses.add(new Loss(Loss.Kind.LOG, path, server));
+      }
+    }
+    for (FencedWalState log : image.deadLogs()) {
+      if (lacksEntries(log, lost.getOrDefault(log.path(), List.of()), lacksLastSpan)) {
+        losses.add(new Loss(Loss.Kind.LOG, log.path(), log.server()));
+      }
+    }
+    for (CheckpointRef manifest : image.manifests()) {
+      manifest
+          .paths()
+          .filter(lost::containsKey)
+          .forEach(path -> losses.add(new Loss(Loss.Kind.RUNS, path, manifest.server())));
+    }
+    lost.keySet().stream()
+        .filter(path -> path.startsWith(StorageLayout.SORTED_FILES))
+        .sorted()
+        .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, IncarnationId.NONE)));
+    var index = new LossIndex(losses);
+    Set<String> givenUp = givenUpRuns(image);
+    Set<Loss> felt =
+        image.shards().stream()
+            .flatMap(
+                shard ->
+                    index.hitsOn(shard).stream()
+                        .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
+            .map(LossIndex.Hit::loss)
+            .collect(Collectors.toSet());
+    // A report is cut short, and what has been given up must not keep the rest out of it.
+    Set<String> ordered = givenUpFiles(image);
+    ordered.addAll(givenUp);
+    return new Findings(
+        image,
+        losses.stream()
+            .filter(felt::contains)
+            .sorted(Comparator.comparing(loss -> ordered.contains(loss.path())))
+            .toList());
+  }
+
+  private static Set<String> givenUpFiles(ClusterImage image) {
+    return image.shards().stream()
+        .flatMap(shard -> shard.contents().files().stream())
+        .filter(SortedFileRef::givenUp)
+        .map(SortedFileRef::path)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** What is lost before the tail is of no account, since runs or files have it. */
+  private static boolean lacksEntries(
+      FencedWalState log, List<Entries> lost, Predicate<FencedWalState> lacksLastSpan) {
+    for (Span span : log.tail()) {
+      if (lost.stream().anyMatch(it -> it.end() > span.first() && it.first() < span.end())) {
+        return true;
+      }
+    }
+    return !log.tail().isEmpty() && lacksLastSpan.test(log);
+  }
+
+  /** A recovery adds such a span if the log ends before what its server had acknowledged. */
+  private boolean lacksLastSpan(FencedWalState log) {
+    long entry = log.tail().getLast().first();
+    try (LogReader reader = term.storage().readLog(new StoragePath(log.path()), entry)) {
+      return reader.next(Duration.ZERO) instanceof LogReader.End;
+    } catch (StorageException e) {
+      return false; // it has been deleted meanwhile, or its nodes are still waited for
+    }
+  }
+}

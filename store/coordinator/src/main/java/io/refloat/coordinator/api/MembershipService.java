@@ -1,0 +1,270 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.detection.DeathCause;
+import io.refloat.coordinator.detection.Evictions;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerRegistry;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.control.HeartbeatReply;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.JoinReply;
+import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.MovedFile;
+import io.refloat.protocol.control.RecordFilesReply;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.RecordManifestReply;
+import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.control.ShardLoad;
+import io.refloat.protocol.control.WitnessRequest;
+import io.refloat.storage.Locator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Servers join, show that they are alive, and report their files. */
+public final class MembershipService {
+  /** Every orphan stays offline for this long, so a longer one could break the promise of 60 s. */
+  private static final Duration LONGEST_LEASE = Duration.ofSeconds(30);
+
+  private static final int MAX_ADDRESS_LENGTH = 300;
+
+  /** As a record it may take twice this, which still fits in an entry of the log. */
+  private static final int MAX_REPORT_BYTES = 12 << 20;
+
+  /** So that no sum over a server's shards can overflow. */
+  private static final long MOST_UNFLUSHED_BYTES = 1L << 40;
+
+  /** The engine leaves it to its callers to bound what they post. */
+  private static final int MAX_HEARTBEATS_WAITING = 20_000;
+
+  private final Semaphore roomForHeartbeats = new Semaphore(MAX_HEARTBEATS_WAITING);
+  private final Engine<ClusterState, ClusterChange, Effect> engine;
+  private final FailureDetector detector;
+  private final Evictions evictions;
+  private final ReportedLoads loads;
+  private final Timekeeping time;
+
+  public MembershipService(
+      Engine<ClusterState, ClusterChange, Effect> engine,
+      FailureDetector detector,
+      Evictions evictions,
+      ReportedLoads loads,
+      Timekeeping time) {
+    this.engine = engine;
+    this.detector = detector;
+    this.evictions = evictions;
+    this.loads = loads;
+    this.time = time;
+  }
+
+  public CompletableFuture<JoinReply> join(JoinRequest request) {
+    var lease = Duration.ofMillis(Integer.toUnsignedLong(request.getLeaseMillis()));
+    if (lease.compareTo(LONGEST_LEASE) > 0) {
+      throw new IllegalArgumentException("a lease is at most " + LONGEST_LEASE.toSeconds() + " s");
+    }
+    if (request.getAddress().length() > MAX_ADDRESS_LENGTH) {
+      throw new IllegalArgumentException(
+          "an address has at most " + MAX_ADDRESS_LENGTH + " characters");
+    }
+    var joined =
+        new ClusterChange.ServerJoined(
+            OperationParser.name("server", request.getName()),
+            OperationParser.name("rack", request.getRack()),
+            Address.parse(request.getAddress()),
+            request.getToken(),
+            lease);
+    var former = new IncarnationId(request.getAfterIncarnation());
+    DeathCause end =
+        former.equals(IncarnationId.NONE)
+            ? DeathCause.REPLACED
+            : DeathCause.resignation(request.getAfterInternalError());
+    return engine.transact(
+        transaction -> {
+          IncarnationId incarnation = join(transaction, joined, former, end);
+          ServerState server = transaction.state().servers().get(incarnation);
+          return JoinReply.newBuilder()
+              .setIncarnation(incarnation.value())
+              .setTime(time.joined(transaction, server, request.getClock()))
+              .build();
+        });
+  }
+
+  private IncarnationId join(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      ClusterChange.ServerJoined joined,
+      IncarnationId former,
+      DeathCause end) {
+    ServerRegistry servers = transaction.state().servers();
+    ServerState namesake = servers.named(joined.name()).orElse(null);
+    if (namesake != null) {
+      if (namesake.joinToken() == joined.token()) {
+        return namesake.incarnation();
+      }
+      // A zombie and the process that replaced it would otherwise oust each other for ever.
+      if (namesake.stage() == ServerState.Stage.LIVE
+          && !former.equals(IncarnationId.NONE)
+          && namesake.incarnation().compareTo(former) > 0) {
+        throw Status.ALREADY_EXISTS
+            .withDescription("the name now belongs to the server at " + namesake.address())
+            .asRuntimeException();
+      }
+      evictions.evict(transaction, namesake.incarnation(), end, "it joined again");
+    }
+    // A new process, and not one that was evicted and has joined again.
+    if (former.equals(IncarnationId.NONE)
+        && transaction.state().directives().isDrained(joined.name())) {
+      transaction.change(new ClusterChange.DrainEnded(joined.name()));
+    }
+    transaction.change(joined);
+    return servers.named(joined.name()).orElseThrow().incarnation();
+  }
+
+  /** The usual answer promises nothing, and so need not wait for the log. */
+  public CompletableFuture<HeartbeatReply> heartbeat(HeartbeatRequest request) {
+    if (!roomForHeartbeats.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new OverloadedException("too many heartbeats are waiting"));
+    }
+    var server = new IncarnationId(request.getIncarnation());
+    var shards = new HashMap<ShardId, ReportedLoads.Load>();
+    for (ShardLoad load : request.getLoadsList()) {
+      shards.put(new ShardId(load.getShardId()), loadOf(load));
+    }
+    var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
+    var overslept = Duration.ofMillis(Integer.toUnsignedLong(request.getOversleptMillis()));
+    var unanswered =
+        Duration.ofMillis(Integer.toUnsignedLong(request.getCatalogUnansweredMillis()));
+    var usual = new CompletableFuture<Optional<HeartbeatReply>>();
+    engine.post(
+        transaction -> {
+          roomForHeartbeats.release();
+          if (transaction.state().servers().isLiving(server)) {
+            loads.reportLogEnd(server, request.getLogEditsEnd());
+          }
+          detector.heartbeat(server, stalled, unanswered, overslept);
+          usual.complete(
+              heard(transaction, server, shards, request.getClock())
+                  ? Optional.of(replyWithTime(transaction.state(), server, request.getClock()))
+                  : Optional.empty());
+        });
+    return usual.thenCompose(
+        reply ->
+            reply.map(CompletableFuture::completedFuture).orElseGet(() -> dismissIfDead(server)));
+  }
+
+  /** Like a heartbeat's answer, this need not wait for the log. */
+  public CompletableFuture<ClockReport> witness(WitnessRequest request) {
+    if (!roomForHeartbeats.tryAcquire()) {
+      return CompletableFuture.failedFuture(new OverloadedException("too many calls are waiting"));
+    }
+    var report = new CompletableFuture<ClockReport>();
+    engine.post(
+        transaction -> {
+          roomForHeartbeats.release();
+          report.complete(time.report(transaction, request.getMachine()));
+        });
+    return report;
+  }
+
+  private CompletableFuture<HeartbeatReply> dismissIfDead(IncarnationId server) {
+    return engine.transact(
+        transaction ->
+            HeartbeatReply.newBuilder()
+                .setDismissed(!transaction.state().servers().isLiving(server))
+                .build());
+  }
+
+  private HeartbeatReply replyWithTime(
+      ClusterState state, IncarnationId server, ClockReport report) {
+    ClusterTime now = time.heard(state, state.servers().get(server), report);
+    return HeartbeatReply.newBuilder().setTime(now).build();
+  }
+
+  private static ReportedLoads.Load loadOf(ShardLoad load) {
+    return new ReportedLoads.Load(
+        Math.max(load.getRequestsPerSecond(), 0),
+        Math.clamp(load.getUnflushedBytes(), 0, MOST_UNFLUSHED_BYTES));
+  }
+
+  private boolean heard(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      Map<ShardId, ReportedLoads.Load> shards,
+      ClockReport report) {
+    ServerRegistry servers = transaction.state().servers();
+    if (!servers.isLiving(server)) {
+      return false;
+    }
+    if (servers.get(server).stage() == ServerState.Stage.JOINING && !time.isAwaitedBy(report)) {
+      transaction.change(new ClusterChange.ServerReady(server));
+    }
+    // Most heartbeats have no report, and a server that has been emptied never sends one.
+    if (!shards.isEmpty() || transaction.state().shardsOn(server).isEmpty()) {
+      loads.report(server, shards);
+    }
+    return true;
+  }
+
+  public CompletableFuture<RecordManifestReply> recordManifest(RecordManifestRequest request) {
+    ManifestReport report = ManifestReport.of(request);
+    return engine.transact(
+        transaction ->
+            RecordManifestReply.newBuilder().setRecorded(report.record(transaction)).build());
+  }
+
+  public CompletableFuture<RecordFilesReply> recordFiles(RecordFilesRequest request) {
+    if (request.getSerializedSize() > MAX_REPORT_BYTES) {
+      throw new IllegalArgumentException("a report has at most " + MAX_REPORT_BYTES + " bytes");
+    }
+    var server = new IncarnationId(request.getIncarnation());
+    List<FileReport> reports = request.getChangesList().stream().map(FileReport::of).toList();
+    return engine.transact(
+        transaction -> {
+          FileReport.checkAll(reports, server, transaction.state());
+          var reply = RecordFilesReply.newBuilder();
+          reports.forEach(report -> reply.addRecorded(report.record(transaction, server)));
+          request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
+          return reply.build();
+        });
+  }
+
+  /** Servers repeat themselves, so most of what they say here is known. */
+  private static void recordMove(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      MovedFile moved) {
+    Locator locator = StateWire.locator(moved.getLocator());
+    transaction
+        .state()
+        .findShard(new ShardId(moved.getShardId()))
+        .filter(shard -> shard.assignment().hasLivingOwner() && shard.server().equals(server))
+        .filter(
+            shard ->
+                shard.contents().files().stream()
+                    .anyMatch(
+                        it -> it.path().equals(moved.getPath()) && !it.locator().equals(locator)))
+        .ifPresent(
+            shard ->
+                transaction.change(
+                    new ClusterChange.FileMoved(shard.id(), moved.getPath(), locator)));
+  }
+}

@@ -1,0 +1,223 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.PlacementGate;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
+ * lease. The step joins the record of the change that called for it.
+ */
+public final class AssignmentDriver {
+  /** Between the servers that try a shard which none can open. */
+  private static final Backoff ELSEWHERE =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(10));
+
+  private final Term term;
+  private final FailureDetector detector;
+  private final LeaseExpiries leases;
+  private final PendingCommands book;
+  private final SlowOpenPolicy patience;
+  private final CommandDispatcher commands;
+  private final OperationAdmission admission;
+  private final Quarantine quarantine;
+  private final CrashCountReset probation;
+  private final StalledFlushes flushes;
+  private final PlacementQueue unplaced;
+  private final Set<ShardId> resting = new HashSet<>();
+  private Set<ShardId> changed = new LinkedHashSet<>();
+
+  public AssignmentDriver(
+      Term term,
+      FailureDetector detector,
+      PlacementGate muster,
+      ReportedLoads loads,
+      LeaseExpiries leases,
+      WalSplitPlanner tails,
+      LongSupplier clusterMicros) {
+    this.term = term;
+    this.detector = detector;
+    this.leases = leases;
+    this.book = new PendingCommands(loads);
+    this.patience = new SlowOpenPolicy(term, book, detector);
+    this.commands = new CommandDispatcher(term, book, leases, patience, tails, clusterMicros);
+    this.admission = new OperationAdmission(term, detector);
+    this.quarantine = new Quarantine(term);
+    this.probation = new CrashCountReset(term);
+    this.unplaced = new PlacementQueue(term, book, muster, loads, patience, quarantine);
+    this.flushes = new StalledFlushes(term);
+  }
+
+  /** Takes note of a shard, for the next {@link #settle}. */
+  public void changed(ShardId shard) {
+    changed.add(shard);
+  }
+
+  /** Does all that can be done now for the shards that have changed. */
+  public void settle(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    while (!changed.isEmpty()) {
+      Set<ShardId> round = changed;
+      changed = new LinkedHashSet<>();
+      var toClose = new ArrayList<ShardId>();
+      boolean toPlace = false;
+      for (ShardId id : round) {
+        Optional<ShardState> shard = transaction.state().findShard(id);
+        if (shard.isEmpty()) {
+          forget(id);
+        } else if (mustClose(shard.get())) {
+          toClose.add(id);
+        } else {
+          toPlace |= follow(transaction, shard.get());
+        }
+      }
+      if (!toClose.isEmpty()) {
+        transaction.change(new ClusterChange.ShardsAdvanced(Advance.CLOSING, toClose));
+      }
+      if (toPlace) {
+        unplaced.placeNowOrNextTurn(transaction);
+      }
+    }
+    ClusterState state = transaction.state();
+    admission
+        .admit(state.shards().size())
+        .forEach(id -> book.follow(state.shard(id), term.nanos()));
+    commands.sendDue(transaction);
+  }
+
+  /** Does what was waiting for a server, or for time to pass. */
+  public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    probation.clearDue(transaction);
+    flushes.rollBackDue(transaction);
+    unplaced.place(transaction);
+    settle(transaction);
+  }
+
+  private static boolean mustClose(ShardState shard) {
+    return (shard.phase() == Phase.OPENING || shard.phase() == Phase.OPEN)
+        && (!shard.goal().isServing() || shard.goal() instanceof TargetState.OpenOn);
+  }
+
+  /** Returns whether the shard now waits to be placed. */
+  private boolean follow(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
+    detector.setClosing(
+        shard.id(), shard.phase() == Phase.CLOSING ? shard.server() : IncarnationId.NONE);
+    if (admission.holdsBack(shard)) {
+      book.withdraw(shard.id());
+    } else {
+      book.follow(shard, term.nanos());
+    }
+    quarantine.follow(shard);
+    probation.follow(shard);
+    flushes.follow(shard);
+    unplaced.remove(shard.id());
+    if (shard.phase() == Phase.OPEN) {
+      patience.forget(shard.id());
+    }
+    if (shard.phase() == Phase.RECOVERING || shard.assignment().formerLease().isZero()) {
+      leases.forget(shard.id());
+    }
+    if (shard.phase() != Phase.CLOSED) {
+      resting.remove(shard.id());
+      return false;
+    }
+    if (!shard.goal().isServing()) {
+      outwaitLease(transaction, shard);
+      return false;
+    }
+    return findServer(transaction, shard);
+  }
+
+  private boolean findServer(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
+    int abandoned = patience.abandonedOpens(shard.id());
+    if (abandoned > 0 && resting.add(shard.id())) {
+      lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
+      outwaitLease(transaction, shard);
+      return false;
+    }
+    if (shard.isQuarantined()) {
+      quarantine.enqueue(transaction.state(), shard);
+      outwaitLease(transaction, shard);
+      return false;
+    }
+    if (shard.goal() instanceof TargetState.OpenOn(var server)
+        && isFit(transaction.state(), server)) {
+      transaction.change(new ClusterChange.ShardsAssigned(server, List.of(shard.id())));
+      return false;
+    }
+    unplaced.add(shard.id());
+    return true;
+  }
+
+  /** Whether a shard that is wanted on this server would be opened there. */
+  public boolean isFit(ClusterState state, IncarnationId server) {
+    return state.servers().isLiving(server)
+        && !detector.isSuspect(server)
+        && !detector.isOutOfReach(server)
+        && !quarantine.isHost(server)
+        && !state.directives().isDrained(state.servers().get(server).name());
+  }
+
+  /**
+   * A shard that reopens leaves its new server to wait for the lease, while it replays. One that
+   * stays closed waits here; so no split, merge or drop ever has a lease to pass on, and an
+   * alteration can pass it over.
+   */
+  private void outwaitLease(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
+    if (shard.isAtRest()) {
+      return;
+    }
+    Duration remaining = leases.remaining(shard);
+    if (remaining.isZero()) {
+      transaction.change(
+          new ClusterChange.ShardsAdvanced(Advance.LEASE_ENDED, List.of(shard.id())));
+    } else {
+      lookAgain(transaction, shard.id(), remaining);
+    }
+  }
+
+  private void lookAgain(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardId shard, Duration delay) {
+    transaction.after(
+        delay,
+        later -> {
+          changed(shard);
+          settle(later);
+        });
+  }
+
+  private void forget(ShardId shard) {
+    book.withdraw(shard);
+    detector.setClosing(shard, IncarnationId.NONE);
+    admission.forget(shard);
+    quarantine.forget(shard);
+    probation.forget(shard);
+    flushes.forget(shard);
+    patience.forget(shard);
+    leases.forget(shard);
+    resting.remove(shard);
+    unplaced.remove(shard);
+  }
+}

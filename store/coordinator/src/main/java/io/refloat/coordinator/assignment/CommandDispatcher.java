@@ -1,0 +1,238 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.assignment.PendingCommand.Kind;
+import io.refloat.coordinator.core.CallResult;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.control.Close;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.Compact;
+import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.Flush;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.Inquiry;
+import io.refloat.protocol.control.ShardCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries orders to servers, again and again until they are done, and records what was done. Only
+ * {@code DONE} proves anything: a refusal, an error or silence never counts as a close.
+ */
+final class CommandDispatcher {
+  private static final Logger log = LoggerFactory.getLogger(CommandDispatcher.class);
+
+  /** Short, so that one slow command does not keep back the news of the others. */
+  private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(100));
+
+  /** Longer, while there is no news at all. */
+  private static final Duration IDLE_HOLD = Duration.ofSeconds(1);
+
+  private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+  private static final Duration BREATH = Duration.ofMillis(1);
+
+  private final Term term;
+  private final PendingCommands book;
+  private final LeaseExpiries leases;
+  private final SlowOpenPolicy patience;
+  private final WalSplitPlanner tails;
+  private final LongSupplier clusterMicros;
+
+  CommandDispatcher(
+      Term term,
+      PendingCommands book,
+      LeaseExpiries leases,
+      SlowOpenPolicy patience,
+      WalSplitPlanner tails,
+      LongSupplier clusterMicros) {
+    this.term = term;
+    this.book = book;
+    this.leases = leases;
+    this.patience = patience;
+    this.tails = tails;
+    this.clusterMicros = clusterMicros;
+  }
+
+  /** Sends what is due, once the records that call for it are durable. */
+  void sendDue(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    var described = new HashMap<IncarnationId, DeadLog>();
+    Function<IncarnationId, DeadLog> deadLogs =
+        dead -> described.computeIfAbsent(dead, _ -> tails.describe(state, dead));
+    for (List<PendingCommand> batch : book.takeDue()) {
+      ServerState server = state.servers().get(batch.getFirst().need.server());
+      CommandRequest request = requestFor(state, server.incarnation(), batch, deadLogs);
+      CallResult.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
+      Runnable call =
+          () ->
+              term.call(
+                  server, HostingGrpc.getCommandMethod(), request, term.timeouts().call(), handler);
+      // Encoding and sending were a fifth of the core's work. Commands may arrive in any order.
+      transaction.send(new Effect.Start(() -> term.environment().start("command", call)));
+    }
+  }
+
+  private CommandRequest requestFor(
+      ClusterState state,
+      IncarnationId server,
+      List<PendingCommand> batch,
+      Function<IncarnationId, DeadLog> deadLogs) {
+    var request =
+        CommandRequest.newBuilder()
+            .setTo(term.addressee(server))
+            .setSteps(state.time().steps().count())
+            .setNowMicros(clusterMicros.getAsLong())
+            .setOpensSettledBelow(
+                book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
+            .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())
+            .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
+    var tables = new LinkedHashSet<TableId>();
+    for (PendingCommand order : batch) {
+      order.calls++;
+      ShardState shard = state.shard(order.need.shard());
+      tables.add(shard.table());
+      var command =
+          ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
+      request.addCommands(
+          switch (order.need.kind()) {
+            case OPEN ->
+                order.isNewOpen()
+                    ? command.setOpen(StateWire.open(shard, leases.remaining(shard)))
+                    : command.setInquiry(Inquiry.getDefaultInstance());
+            case FLUSH ->
+                command.setFlush(Flush.newBuilder().setRequest(order.need.flushRequest()));
+            case COMPACT ->
+                command.setCompact(Compact.newBuilder().setRequest(order.need.flushRequest()));
+            case CLOSE -> command.setClose(Close.getDefaultInstance());
+            case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
+          });
+    }
+    tables.forEach(table -> request.addSchemas(StateWire.schema(state.table(table).schema())));
+    deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));
+    return request.build();
+  }
+
+  /** Those in whose logs the shards that are to be opened have bequests. */
+  private static List<IncarnationId> deadServersOf(ClusterState state, List<PendingCommand> batch) {
+    return batch.stream()
+        .filter(PendingCommand::isNewOpen)
+        .flatMap(order -> state.shard(order.need.shard()).contents().bequests().stream())
+        .map(UnflushedWalRef::server)
+        .distinct()
+        .toList();
+  }
+
+  private void answered(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<PendingCommand> batch,
+      CallResult<CommandReply> answer) {
+    CommandReply reply =
+        answer instanceof CallResult.Replied(CommandReply it)
+            ? it
+            : CommandReply.getDefaultInstance();
+    List<CommandResult> results = reply.getResultsList();
+    var done = new ArrayList<ShardId>();
+    var working = new ArrayList<PendingCommand>();
+    var failed = new ArrayList<PendingCommand>();
+    var reasons = new LinkedHashMap<String, List<PendingCommand>>();
+    for (int i = 0; i < batch.size(); i++) {
+      PendingCommand order = batch.get(i);
+      if (!book.isCurrent(order)) {
+        continue;
+      }
+      if (results.size() != batch.size()) {
+        failed.add(order);
+        continue;
+      }
+      patience.heard(order, reply.getProgress());
+      switch (results.get(i).getState()) {
+        case DONE -> done.add(order.need.shard());
+        case WORKING -> {
+          order.begun = true;
+          working.add(order);
+        }
+        case FAILED, UNRECOGNIZED -> {
+          order.begun = false;
+          order.failures++;
+          failed.add(order);
+          reasons.computeIfAbsent(results.get(i).getMessage(), _ -> new ArrayList<>()).add(order);
+        }
+      }
+    }
+    reasons.forEach(CommandDispatcher::logFailure);
+    if (!done.isEmpty()) {
+      transaction.change(
+          new ClusterChange.ShardsAdvanced(resultOf(batch.getFirst().need.kind()), done));
+    }
+    followUp(transaction, working, BREATH);
+    followUp(transaction, failed, RETRY.after(batch.getFirst().calls));
+  }
+
+  /** One line for each reason, since a full server refuses thousands of opens. */
+  private static void logFailure(String why, List<PendingCommand> orders) {
+    String others = orders.size() == 1 ? "" : " (and " + (orders.size() - 1) + " more)";
+    log.warn("{} failed: {}{}", orders.getFirst().need, why, others);
+  }
+
+  private static Advance resultOf(Kind kind) {
+    return switch (kind) {
+      case OPEN -> Advance.OPENED;
+      case FLUSH, COMPACT -> Advance.FLUSHED;
+      case CLOSE, DISCARD -> Advance.CLOSED;
+    };
+  }
+
+  private void followUp(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<PendingCommand> orders,
+      Duration delay) {
+    if (!orders.isEmpty()) {
+      transaction.after(delay, later -> askAgainOrGiveUp(later, orders));
+    }
+  }
+
+  private void askAgainOrGiveUp(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<PendingCommand> orders) {
+    var again = new ArrayList<PendingCommand>();
+    var abandoned = new ArrayList<ShardId>();
+    for (PendingCommand order : orders.stream().filter(book::isCurrent).toList()) {
+      if (!patience.isHopeless(order)) {
+        again.add(order);
+      } else {
+        abandoned.add(order.need.shard());
+        patience.abandon(order);
+      }
+    }
+    book.sendAgain(again);
+    sendDue(transaction);
+    if (!abandoned.isEmpty()) {
+      log.warn(
+          "Taking {} shards from {}, which fails or is far slower than its peers to open them",
+          abandoned.size(),
+          transaction.state().servers().get(orders.getFirst().need.server()));
+      transaction.change(new ClusterChange.ShardsAdvanced(Advance.CLOSING, abandoned));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.refloat.coordinator.assignment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.assignment.PendingCommand.Kind;
+import io.refloat.coordinator.assignment.PendingCommand.Need;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** The one order that each unsettled shard has, and those of them that are due to be sent. */
+final class PendingCommands {
+  private static final int MAX_BATCH = 512;
+  private static final int FULL_BATCH_BYTES = 8 << 20;
+
+  private final ReportedLoads loads;
+  private final Map<ShardId, PendingCommand> current = new HashMap<>();
+  private final Map<IncarnationId, TreeMap<Long, PendingCommand>> epochsOpening = new HashMap<>();
+  private final List<PendingCommand> due = new ArrayList<>();
+
+  PendingCommands(ReportedLoads loads) {
+    this.loads = loads;
+  }
+
+  /** Makes the shard's order the one that its state calls for. */
+  void follow(ShardState shard, long nowNanos) {
+    Optional<Need> need = Need.of(shard);
+    PendingCommand old = current.get(shard.id());
+    if (old != null && need.isPresent() && old.need.equals(need.get())) {
+      return;
+    }
+    withdraw(shard.id());
+    if (need.isEmpty()) {
+      return;
+    }
+    var order = new PendingCommand(need.get(), shard, nowNanos);
+    current.put(shard.id(), order);
+    due.add(order);
+    if (order.need.kind() == Kind.OPEN) {
+      epochsOpening
+          .computeIfAbsent(shard.server(), _ -> new TreeMap<>())
+          .put(shard.epoch().value(), order);
+      loads.addReplay(shard.server(), order.bytesToReplay);
+    }
+  }
+
+  void withdraw(ShardId shard) {
+    PendingCommand order = current.remove(shard);
+    if (order != null && order.need.kind() == Kind.OPEN) {
+      IncarnationId server = order.need.server();
+      TreeMap<Long, PendingCommand> epochs = requireNonNull(epochsOpening.get(server));
+      epochs.remove(order.need.epoch().value());
+      if (epochs.isEmpty()) {
+        epochsOpening.remove(server);
+      }
+      loads.addReplay(server, -order.bytesToReplay);
+    }
+  }
+
+  boolean isCurrent(PendingCommand order) {
+    return order.equals(current.get(order.need.shard()));
+  }
+
+  void sendAgain(List<PendingCommand> orders) {
+    due.addAll(orders);
+  }
+
+  /** How many servers have a shard to open. */
+  int serversOpening() {
+    return epochsOpening.size();
+  }
+
+  /** What the server is still to open, in the order in which it was told. */
+  Collection<PendingCommand> opensOn(IncarnationId server) {
+    TreeMap<Long, PendingCommand> epochs = epochsOpening.get(server);
+    return epochs == null ? List.of() : epochs.values();
+  }
+
+  /** The lowest epoch that the server is still to open, if any. */
+  OptionalLong firstEpochOpening(IncarnationId server) {
+    TreeMap<Long, PendingCommand> epochs = epochsOpening.get(server);
+    return epochs == null ? OptionalLong.empty() : OptionalLong.of(epochs.firstKey());
+  }
+
+  /**
+   * What is due, in batches of one server and one kind. A reply waits for all of its batch, and a
+   * close, during which keys are offline, should not wait for a flush.
+   */
+  List<List<PendingCommand>> takeDue() {
+    record Lane(IncarnationId server, Kind kind) {}
+    var batches = new ArrayList<List<PendingCommand>>();
+    var filling = new HashMap<Lane, List<PendingCommand>>();
+    var filledBytes = new HashMap<Lane, Long>();
+    for (PendingCommand order : due) {
+      if (!isCurrent(order)) {
+        continue;
+      }
+      var lane = new Lane(order.need.server(), order.need.kind());
+      List<PendingCommand> batch = filling.get(lane);
+      long bytes = filledBytes.merge(lane, order.bytes, Long::sum);
+      if (batch == null || batch.size() == MAX_BATCH || bytes > FULL_BATCH_BYTES) {
+        filledBytes.put(lane, order.bytes);
+        batch = new ArrayList<>();
+        filling.put(lane, batch);
+        batches.add(batch);
+      }
+      batch.add(order);
+    }
+    due.clear();
+    return batches;
+  }
+}

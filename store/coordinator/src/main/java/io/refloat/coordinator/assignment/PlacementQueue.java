@@ -1,0 +1,275 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.placement.PlacementGate;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.placement.ShardPlacement;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.OperatorSettings;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The closed shards that want a server, and the choice of the servers that each may go to. */
+final class PlacementQueue {
+  private static final Logger log = LoggerFactory.getLogger(PlacementQueue.class);
+
+  /** A server replays so many long logs at once, and work that has begun is not thrown away. */
+  private static final int OPENS_UNDER_WAY = 4;
+
+  private final Term term;
+  private final PendingCommands book;
+  private final PlacementGate muster;
+  private final ReportedLoads loads;
+  private final SlowOpenPolicy patience;
+  private final Quarantine quarantine;
+
+  /** With the time since which each has waited. */
+  private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
+
+  /** Taken from a server that had too many, and not to be given back to it. */
+  private final Set<ShardId> shared = new HashSet<>();
+
+  private boolean placedThisTurn;
+
+  PlacementQueue(
+      Term term,
+      PendingCommands book,
+      PlacementGate muster,
+      ReportedLoads loads,
+      SlowOpenPolicy patience,
+      Quarantine quarantine) {
+    this.term = term;
+    this.book = book;
+    this.muster = muster;
+    this.loads = loads;
+    this.patience = patience;
+    this.quarantine = quarantine;
+  }
+
+  void add(ShardId shard) {
+    unplaced.put(shard, term.nanos());
+  }
+
+  void remove(ShardId shard) {
+    unplaced.remove(shard);
+  }
+
+  /** A placement looks at every server, so a rack's dead servers must not have one each. */
+  void placeNowOrNextTurn(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    if (placedThisTurn || unplaced.isEmpty()) {
+      return;
+    }
+    int before = unplaced.size();
+    place(transaction);
+    if (unplaced.size() < before) {
+      placedThisTurn = true;
+      transaction.after(
+          Duration.ZERO,
+          later -> {
+            placedThisTurn = false;
+            placeNowOrNextTurn(later);
+          });
+    }
+  }
+
+  /** Places the shards that have been waiting for a server, if there is one now. */
+  void place(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    List<ServerState> candidates = muster.candidates(state, term.nanos());
+    List<ServerState> present = withoutDrained(state, candidates);
+    List<ServerState> servers = quarantine.reserveAmong(state, present);
+    quarantine.advance(transaction, present);
+    shareOpens(transaction, servers);
+    if (servers.isEmpty() || unplaced.isEmpty()) {
+      return;
+    }
+
+    var urgent = new ArrayList<ShardState>();
+    var retried = new ArrayList<ShardState>();
+    var ofNewTables = new ArrayList<ShardState>();
+    Map<ShardId, Long> waited = unplaced;
+    unplaced = new LinkedHashMap<>();
+    waited.forEach(
+        (id, since) -> {
+          ShardState shard = state.shard(id);
+          if (patience.abandonedOpens(id) > 0) {
+            retried.add(shard);
+          } else {
+            (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
+          }
+        });
+    assign(transaction, plan(state, urgent, servers));
+    if (!retried.isEmpty()) {
+      List<ServerState> next = withoutStragglers(withDrained(servers, candidates, present));
+      assign(transaction, plan(state, retried, next));
+      // Once all have failed, each gets another turn, or the two lightest would have every one.
+      next.forEach(server -> patience.tryAgain(server.incarnation()));
+    }
+    placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
+  }
+
+  /**
+   * The first servers to be back after a power cut get every shard, since nobody knows whether more
+   * will come. So while one with room is idle, none that has far more than its share goes on
+   * opening. The end of its queue is closed, and placed afresh. That is nobody's failure.
+   */
+  private void shareOpens(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<ServerState> servers) {
+    if (book.serversOpening() == 0 || servers.isEmpty()) {
+      shared.clear();
+      return;
+    }
+    ClusterState state = transaction.state();
+    int share = Math.ceilDiv(state.shards().size(), servers.size());
+    if (servers.stream()
+        .noneMatch(it -> isIdle(it) && state.shardsOn(it.incarnation()).size() < share)) {
+      return;
+    }
+    long grace = term.timeouts().openGrace().toNanos();
+    for (ServerState server : state.servers().latest()) {
+      Collection<PendingCommand> opens = book.opensOn(server.incarnation());
+      int surplus = state.shardsOn(server.incarnation()).size() - share;
+      if (surplus <= share / 2) {
+        continue;
+      }
+      List<ShardId> excess =
+          opens.stream()
+              .skip(Math.max(opens.size() - surplus, OPENS_UNDER_WAY))
+              .takeWhile(open -> term.nanos() - open.givenNanos > grace)
+              .map(open -> open.need.shard())
+              .filter(id -> state.findShard(id).filter(it -> isPlainOpen(it, server)).isPresent())
+              .toList();
+      if (!excess.isEmpty()) {
+        log.info(
+            "Taking {} shards that {} has yet to open, since others are idle",
+            excess.size(),
+            server);
+        shared.addAll(excess);
+        transaction.change(new ClusterChange.ShardsAdvanced(ClusterChange.Advance.CLOSING, excess));
+      }
+    }
+  }
+
+  private boolean isIdle(ServerState server) {
+    IncarnationId id = server.incarnation();
+    return book.opensOn(id).isEmpty() && !patience.hasGivenUpOn(id) && !patience.creeps(id);
+  }
+
+  /** The book may not yet have followed the latest change. */
+  private static boolean isPlainOpen(ShardState shard, ServerState server) {
+    return shard.phase() == Phase.OPENING
+        && shard.server().equals(server.incarnation())
+        && !shard.isQuarantined();
+  }
+
+  /** Nobody can use a table that is being created. By this time a late server is back, or dead. */
+  private boolean canWait(ClusterState state, ShardState shard, long sinceNanos) {
+    return state.table(shard.table()).stage() == TableState.Stage.CREATING
+        && term.environment().since(sinceNanos).compareTo(term.timeouts().openGrace()) < 0;
+  }
+
+  /** A drained server is better than none. It is emptied again when another has come. */
+  private static List<ServerState> withoutDrained(ClusterState state, List<ServerState> servers) {
+    return state.directives().drains().isEmpty()
+        ? servers
+        : avoiding(servers, it -> state.directives().isDrained(it.name()));
+  }
+
+  /** It is also better than those that have all failed to open a shard, as full ones do. */
+  private List<ServerState> withDrained(
+      List<ServerState> servers, List<ServerState> all, List<ServerState> undrained) {
+    if (!servers.stream().allMatch(it -> patience.hasGivenUpOn(it.incarnation()))) {
+      return servers;
+    }
+    var more = new ArrayList<>(servers);
+    Set<ServerState> known = Set.copyOf(undrained);
+    all.stream()
+        .filter(it -> !known.contains(it) && !quarantine.isHost(it.incarnation()))
+        .forEach(more::add);
+    return more;
+  }
+
+  /**
+   * Having lost their shards they are the lightest, and would get each other's. One that creeps is
+   * the worst, since a shard that cannot open anywhere is soon taken from all the rest.
+   */
+  private List<ServerState> withoutStragglers(List<ServerState> servers) {
+    List<ServerState> quick = avoiding(servers, it -> patience.creeps(it.incarnation()));
+    return avoiding(quick, it -> patience.hasGivenUpOn(it.incarnation()));
+  }
+
+  /** The other servers, or all if there is no other. */
+  private static List<ServerState> avoiding(
+      List<ServerState> servers, Predicate<ServerState> isWorse) {
+    List<ServerState> others = servers.stream().filter(isWorse.negate()).toList();
+    return others.isEmpty() ? servers : others;
+  }
+
+  /**
+   * Shares the shards among all live servers, and returns the share of those that are late just
+   * now, which waits for them. That is cheaper than moving it there afterwards.
+   */
+  private List<ShardId> placeEvenly(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<ShardState> shards,
+      List<ServerState> servers) {
+    if (shards.isEmpty()) {
+      return List.of();
+    }
+    Set<IncarnationId> ready =
+        servers.stream().map(ServerState::incarnation).collect(Collectors.toSet());
+    OperatorSettings directives = transaction.state().directives();
+    Predicate<ServerState> isSetAside =
+        it -> quarantine.isHost(it.incarnation()) || directives.isDrained(it.name());
+    List<ServerState> live =
+        transaction.state().servers().latest().stream()
+            .filter(server -> server.stage() == ServerState.Stage.LIVE)
+            .filter(it -> ready.contains(it.incarnation()) || !isSetAside.test(it))
+            .toList();
+    var kept = new ArrayList<ShardId>();
+    plan(transaction.state(), shards, live)
+        .forEach(
+            (server, ids) -> {
+              if (ready.contains(server)) {
+                transaction.change(new ClusterChange.ShardsAssigned(server, ids));
+              } else {
+                kept.addAll(ids);
+              }
+            });
+    return kept;
+  }
+
+  private Map<IncarnationId, List<ShardId>> plan(
+      ClusterState state, List<ShardState> shards, List<ServerState> servers) {
+    return shards.isEmpty()
+        ? Map.of()
+        : new ShardPlacement(state, loads, servers)
+            .place(shards, it -> patience.abandonedOpens(it.id()) > 0 || shared.contains(it.id()));
+  }
+
+  private static void assign(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      Map<IncarnationId, List<ShardId>> plan) {
+    plan.forEach(
+        (server, ids) -> transaction.change(new ClusterChange.ShardsAssigned(server, ids)));
+  }
+}

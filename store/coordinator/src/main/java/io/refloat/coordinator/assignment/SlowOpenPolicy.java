@@ -1,0 +1,206 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Environment;
+import io.refloat.environment.StragglerRule;
+import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when to take a shard from a server that is opening it: when that server is a {@link
+ * StragglerRule straggler}, stands still, or keeps failing.
+ *
+ * <p>If most heirs creep, none is a straggler. Either the work is slow everywhere, and must not be
+ * begun again, or the few that have finished could do it. One shard, the <em>scout</em>, is moved
+ * to find out which.
+ */
+final class SlowOpenPolicy {
+  private static final int OPEN_FAILURES = 3;
+
+  /** Peers with little to do show nothing of how fast a server can be. Any is faster than this. */
+  private static final long LEAST_USUAL_BYTES_PER_SECOND = 3 << 20;
+
+  private static final int MOST_DOUBLINGS = 10;
+
+  private final Environment environment;
+  private final Timeouts timeouts;
+  private final PendingCommands book;
+  private final FailureDetector detector;
+  private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
+  private final Set<IncarnationId> gaveUpOn = new HashSet<>();
+  private final Map<IncarnationId, Effort> efforts = new HashMap<>();
+
+  private @Nullable ShardId scout;
+  private long scoutLeftNanos;
+  private boolean scoutWasQuick;
+
+  /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
+  private record Effort(long nanos, long bytes, long atNanos) {
+    /** A slow open is remembered for as long again as it took. */
+    boolean reaches(long thenNanos) {
+      return atNanos + nanos - thenNanos >= 0;
+    }
+
+    long bytesPerSecond() {
+      return (long) (bytes * 1e9 / Math.max(nanos, 1));
+    }
+  }
+
+  SlowOpenPolicy(Term term, PendingCommands book, FailureDetector detector) {
+    this.environment = term.environment();
+    this.timeouts = term.timeouts();
+    this.book = book;
+    this.detector = detector;
+  }
+
+  /** How many servers in a row have failed to open the shard. */
+  int abandonedOpens(ShardId shard) {
+    return abandonedOpens.getOrDefault(shard, 0);
+  }
+
+  /**
+   * Whether a shard has been taken from this server in this round of tries, which ends when all
+   * such shards are open or every server has failed.
+   */
+  boolean hasGivenUpOn(IncarnationId server) {
+    return gaveUpOn.contains(server);
+  }
+
+  /** Whether it has lately been creeping for a long time. */
+  boolean creeps(IncarnationId server) {
+    Effort effort = efforts.get(server);
+    return effort != null
+        && effort.reaches(environment.nanos())
+        && effort.nanos() > timeouts.giveUp().toNanos()
+        && effort.bytesPerSecond() < LEAST_USUAL_BYTES_PER_SECOND;
+  }
+
+  void abandon(PendingCommand open) {
+    abandonedOpens.merge(open.need.shard(), 1, Integer::sum);
+    gaveUpOn.add(open.need.server());
+  }
+
+  void tryAgain(IncarnationId server) {
+    gaveUpOn.remove(server);
+  }
+
+  void forget(ShardId shard) {
+    abandonedOpens.remove(shard);
+    if (shard.equals(scout)) {
+      scout = null;
+      scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
+    }
+    if (abandonedOpens.isEmpty()) {
+      gaveUpOn.clear();
+    }
+    if (book.serversOpening() == 0) {
+      scoutWasQuick = false;
+      if (abandonedOpens.isEmpty()) {
+        efforts.clear();
+      }
+    }
+  }
+
+  /**
+   * Notes an answer to an order. {@code progress} is the whole server's, since an open that waits
+   * for its turn stands still through no fault of its own.
+   */
+  void heard(PendingCommand order, long progress) {
+    if (order.need.kind() != PendingCommand.Kind.OPEN) {
+      return;
+    }
+    long now = environment.nanos();
+    order.advanceTo(progress, now);
+    efforts.merge(
+        order.need.server(),
+        new Effort(now - order.sinceNanos, order.bytesDone(), now),
+        (old, latest) -> old.nanos() > latest.nanos() && old.reaches(now) ? old : latest);
+  }
+
+  /** A flush only holds up its own operation, and the detector judges a close. */
+  boolean isHopeless(PendingCommand order) {
+    if (!detector.canBlameServers()) {
+      order.sinceNanos = environment.nanos();
+      order.advancedNanos = order.sinceNanos;
+      return false;
+    }
+    if (order.need.kind() != PendingCommand.Kind.OPEN) {
+      return false;
+    }
+    if (order.failures < OPEN_FAILURES && !isOverdue(order)) {
+      return leavesCreepingHeir(order);
+    }
+    if (order.need.shard().equals(scout)) {
+      scout = null; // it may be one that no server can open, and so has shown nothing
+    }
+    return true;
+  }
+
+  /** Says yes for the scout, and for all the rest once that has opened quickly. */
+  private boolean leavesCreepingHeir(PendingCommand open) {
+    long now = environment.nanos();
+    long taken = (now - open.sinceNanos) >> doublings(open);
+    long needed = (long) (open.bytesDone() * 1e9 / LEAST_USUAL_BYTES_PER_SECOND);
+    Duration patience = timeouts.giveUp().multipliedBy(2);
+    if (scout != null
+        || !new StragglerRule(patience).isLate(taken, needed)
+        || (!scoutWasQuick && book.serversOpening() >= detector.liveServers())) {
+      return false;
+    }
+    if (!scoutWasQuick) {
+      scout = open.need.shard();
+      scoutLeftNanos = now;
+    }
+    return true;
+  }
+
+  private int doublings(PendingCommand open) {
+    return Math.min(abandonedOpens(open.need.shard()), MOST_DOUBLINGS);
+  }
+
+  /** Each server gets twice as long as the last, in case the shard simply takes that long. */
+  private boolean isOverdue(PendingCommand open) {
+    int doublings = doublings(open);
+    long now = environment.nanos();
+    long taken = (now - open.sinceNanos) >> doublings;
+    long still = (now - open.advancedNanos) >> doublings;
+    long grace = (long) (timeouts.openGrace().toNanos() * detector.slowdown());
+    var stragglers = new StragglerRule(Duration.ofNanos(grace));
+    return still > timeouts.open().toNanos()
+        || (stragglers.isLate(taken, 0)
+            && taken > 2 * open.leaseNanos
+            && detector.liveServers() > 1
+            && stragglers.isLate(taken, usualNanos(open)));
+  }
+
+  /**
+   * The time that the median server has spent on opening, or would need for as much work as this
+   * one has done. An idle server has spent none: it could take the shard at no cost to the others.
+   */
+  private long usualNanos(PendingCommand open) {
+    List<Effort> peers =
+        efforts.entrySet().stream()
+            .filter(it -> !it.getKey().equals(open.need.server()))
+            .map(Map.Entry::getValue)
+            .filter(effort -> effort.reaches(open.sinceNanos))
+            .toList();
+    int idle = Math.max(detector.liveServers() - 1 - peers.size(), 0);
+    long spent =
+        StragglerRule.median(
+            LongStream.concat(
+                LongStream.of(new long[idle]), peers.stream().mapToLong(Effort::nanos)));
+    long speed = StragglerRule.median(peers.stream().mapToLong(Effort::bytesPerSecond));
+    double needed = open.bytesDone() * 1e9 / Math.max(speed, LEAST_USUAL_BYTES_PER_SECOND);
+    return Math.max(spent, (long) needed);
+  }
+}

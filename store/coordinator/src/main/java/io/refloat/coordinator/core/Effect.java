@@ -1,0 +1,21 @@
+package io.refloat.coordinator.core;
+
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.TableId;
+import java.util.List;
+
+/** Something to do in the world, once all that led to it is durable. */
+public sealed interface Effect {
+  /** Fences a dead server's log, until a record says that it is fenced. */
+  record FenceLog(IncarnationId server) implements Effect {}
+
+  /** Finds what is left of a dead server's log, until {@link Change.LogSalvaged} is recorded. */
+  record SalvageLog(IncarnationId server, long operation, boolean tailGivenUp, List<Long> lostRuns)
+      implements Effect {}
+
+  /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
+  record SpreadSchema(TableId table, long version) implements Effect {}
+
+  /** Starts a call that has been prepared. It must not block. */
+  record Start(Runnable call) implements Effect {}
+}

@@ -1,0 +1,143 @@
+package io.refloat.coordinator.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.refloat.coordinator.state.CheckpointRef;
+import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.FencedWalState;
+import io.refloat.coordinator.state.FormerLimitsDescriptor;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableDescriptor;
+import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.protocol.control.ManifestPlace;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
+import java.time.Duration;
+import java.util.List;
+
+/** Turns the state's values into the protocol's messages, and back. */
+public final class StateWire {
+  private static final int MAX_LOCATOR_BYTES = 1 << 10;
+
+  private StateWire() {}
+
+  public static RowKey key(ByteString bytes) {
+    return bytes.isEmpty() ? RowKey.UNBOUNDED : new RowKey(bytes.toByteArray());
+  }
+
+  public static RowKeyRange range(io.refloat.protocol.table.KeyRange range) {
+    return new RowKeyRange(key(range.getStart()), key(range.getEnd()));
+  }
+
+  public static io.refloat.protocol.table.KeyRange range(RowKeyRange range) {
+    return io.refloat.protocol.table.KeyRange.newBuilder()
+        .setStart(ByteString.copyFrom(range.start().bytes()))
+        .setEnd(ByteString.copyFrom(range.end().bytes()))
+        .build();
+  }
+
+  public static SortedFileRef file(io.refloat.protocol.control.SortedFile file) {
+    return new SortedFileRef(
+        file.getPath(), file.getBytes(), range(file.getRange()), locator(file.getLocator()));
+  }
+
+  /** One of absurd size is not kept, which costs only a lookup. */
+  public static Locator locator(ByteString bytes) {
+    return bytes.size() > MAX_LOCATOR_BYTES ? Locator.NONE : Locator.fromBytes(bytes.toByteArray());
+  }
+
+  public static TableSchema schema(TableDescriptor schema) {
+    var message =
+        TableSchema.newBuilder()
+            .setId(schema.table().value())
+            .setName(schema.name())
+            .setVersion(schema.version());
+    for (FamilyDescriptor family : schema.families()) {
+      var added =
+          message
+              .addFamiliesBuilder()
+              .setId(family.id())
+              .setName(family.name())
+              .setMaxVersions(family.maxVersions())
+              .setMaxAgeMicros(family.maxAgeMicros());
+      for (FormerLimitsDescriptor limits : family.former()) {
+        added
+            .addFormerBuilder()
+            .setVersion(limits.version())
+            .setMaxVersions(limits.maxVersions())
+            .setMaxAgeMicros(limits.maxAgeMicros())
+            .setEndedMicros(limits.endedMicros());
+      }
+    }
+    return message.build();
+  }
+
+  public static ManifestPlace place(CheckpointRef.Place place) {
+    return ManifestPlace.newBuilder()
+        .setFile(place.file())
+        .setLocator(place.locator())
+        .setOffset(place.offset())
+        .setBytes(place.bytes())
+        .setTailEntry(place.tailEntry())
+        .build();
+  }
+
+  public static io.refloat.protocol.control.DeadLog deadLog(
+      FencedWalState log, List<ServerState> splitters) {
+    var message =
+        io.refloat.protocol.control.DeadLog.newBuilder().setIncarnation(log.server().value());
+    for (Span span : log.tail()) {
+      message
+          .addTailBuilder()
+          .setFirstEntry(span.first())
+          .setEndEntry(span.end())
+          .setBytes(span.bytes())
+          .setLocator(ByteString.copyFrom(span.locator().toBytes()));
+    }
+    for (ServerState splitter : splitters) {
+      message
+          .addSplittersBuilder()
+          .setIncarnation(splitter.incarnation().value())
+          .setAddress(splitter.address().toString());
+    }
+    return message.build();
+  }
+
+  /** All that a server needs in order to open a shard. */
+  public static Open open(ShardState shard, Duration serveAfter) {
+    var whole = range(shard.range());
+    var open =
+        Open.newBuilder()
+            .setTableId(shard.table().value())
+            .setRange(whole)
+            .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value())
+            .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
+    for (SortedFileRef file : shard.contents().files()) {
+      open.addFilesBuilder()
+          .setPath(file.path())
+          .setBytes(file.bytes())
+          .setGivenUp(file.givenUp())
+          .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()))
+          .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
+    }
+    shard.contents().bequests().forEach(bequest -> addBequest(open, bequest, shard));
+    return open.build();
+  }
+
+  private static void addBequest(Open.Builder open, UnflushedWalRef bequest, ShardState shard) {
+    var message =
+        open.addBequestsBuilder()
+            .setDeadIncarnation(bequest.server().value())
+            .setEpoch(bequest.epoch().value())
+            .setFlushedThrough(bequest.flushedThrough());
+    if (!bequest.range().equals(shard.range())) {
+      message.setRange(range(bequest.range()));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.refloat.coordinator.detection;
+
+import java.util.Locale;
+
+/**
+ * Why a server is declared dead. The first four are proofs, and count at once. The others could
+ * have an innocent explanation, so each is judged as a {@link EvictionRule}.
+ */
+public enum DeathCause {
+  PROCESS_GONE("its process is gone"),
+  INTERNAL_ERROR("gave up after an internal error"),
+  RESIGNED("resigned"),
+  REPLACED("another incarnation has taken its place"),
+  SILENT("fell silent"),
+  LOG_STALLED("cannot write its log"),
+  NO_HEARTBEATS("it sends no heartbeats"),
+  NO_CATALOG("cannot reach the catalog"),
+  CANNOT_CLOSE("could not close a shard"),
+  NOT_JOINED("never finished joining"),
+  STARVED("gets too little processor time");
+
+  /** As the procedure log records it, and as an operator reads it. */
+  final String text;
+
+  DeathCause(String text) {
+    this.text = text;
+  }
+
+  /** Otherwise the server may be well, or ail for reasons that are none of its shards'. */
+  boolean provesCrash() {
+    return this == PROCESS_GONE || this == REPLACED || this == INTERNAL_ERROR;
+  }
+
+  /** The cause for an incarnation that its own process says is over. */
+  public static DeathCause resignation(boolean byInternalError) {
+    return byInternalError ? INTERNAL_ERROR : RESIGNED;
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

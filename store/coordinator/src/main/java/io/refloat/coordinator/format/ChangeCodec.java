@@ -1,0 +1,203 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.procedure.Codec;
+import io.refloat.protocol.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The stored form of each {@link ClusterChange}. */
+final class ChangeCodec implements Codec<ClusterChange> {
+  private static final List<Advance> ADVANCES =
+      List.of(
+          Advance.OPENED,
+          Advance.FLUSHED,
+          Advance.CLOSING,
+          Advance.CLOSED,
+          Advance.LEASE_ENDED,
+          Advance.CLEARED);
+
+  @Override
+  public byte[] encode(ClusterChange change) {
+    return StateEncoder.toBytes(
+        out -> {
+          switch (change) {
+            case ClusterChange.GarbageFound(var paths) ->
+                out.number(1).list(paths, StateEncoder::text);
+            case ClusterChange.GarbageDeleted(var paths) ->
+                out.number(2).list(paths, StateEncoder::text);
+            case ClusterChange.TimeRecorded(var time) -> out.number(3).time(time);
+            case ClusterChange.OfServer ofServer -> write(ofServer, out);
+            case ClusterChange.OfTable ofTable -> write(ofTable, out);
+            case ClusterChange.OfShards ofShards -> write(ofShards, out);
+            case ClusterChange.OfDirectives ofDirectives -> write(ofDirectives, out);
+          }
+        });
+  }
+
+  @Override
+  public ClusterChange decode(ByteBuffer bytes) {
+    var in = new StateDecoder(bytes);
+    int tag = in.integer();
+    return switch (tag) {
+      case 1 -> new ClusterChange.GarbageFound(in.list(StateDecoder::text));
+      case 2 -> new ClusterChange.GarbageDeleted(in.list(StateDecoder::text));
+      case 3 -> new ClusterChange.TimeRecorded(in.time());
+      case 20 ->
+          new ClusterChange.ServerJoined(
+              in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());
+      case 21 -> new ClusterChange.ServerReady(in.server());
+      case 22, 31 -> new ClusterChange.ServerDied(in.server(), in.text(), in.number(), tag == 31);
+      case 26 -> new ClusterChange.RecoveryEnded(in.server(), in.number());
+      case 27 ->
+          new ClusterChange.LogBequeathed(
+              in.server(), in.list(StateDecoder::span), in.list(StateDecoder::number), in.number());
+      case 30 ->
+          new ClusterChange.ManifestRecorded(
+              in.server(), in.place(), in.list(StateDecoder::number));
+
+      case 40 ->
+          new ClusterChange.TableAdded(
+              in.text(), in.list(StateDecoder::family), in.list(StateDecoder::key));
+      case 41 -> new ClusterChange.TablePublished(in.table());
+      case 42 ->
+          new ClusterChange.TableAltered(
+              in.table(), in.list(StateDecoder::family), in.list(StateDecoder::text));
+      case 43 -> new ClusterChange.SchemaSpread(in.table(), in.number());
+      case 44 -> new ClusterChange.TableRetired(in.table());
+      case 45 -> new ClusterChange.TableRemoved(in.table());
+      case 60 -> new ClusterChange.ShardWanted(in.shardId(), in.goal());
+      case 61 -> new ClusterChange.ShardsAssigned(in.server(), in.list(StateDecoder::shardId));
+      case 62 ->
+          new ClusterChange.ShardsAdvanced(in.choice(ADVANCES), in.list(StateDecoder::shardId));
+      case 63 -> new ClusterChange.ShardSplit(in.shardId(), in.key());
+      case 64 -> new ClusterChange.ShardsMerged(in.shardId(), in.shardId());
+      case 67 -> new ClusterChange.FileMoved(in.shardId(), in.text(), in.locator());
+      case 66 ->
+          new ClusterChange.FilesChanged(
+              in.shardId(), files(in), files(in), in.number(), in.flag());
+      case 110 -> new ClusterChange.AutomationSwitched(in.automation(), in.flag());
+      case 111 -> new ClusterChange.DrainBegun(in.text(), in.number());
+      case 112 -> new ClusterChange.DrainReversed(in.text());
+      case 113 -> new ClusterChange.DrainEnded(in.text());
+      case 120 -> new ClusterChange.TailCut(in.server(), in.number());
+      case 121 ->
+          new ClusterChange.ContentsLost(
+              in.shardId(), in.list(StateDecoder::text), in.list(StateDecoder::server));
+      case 123 -> new ClusterChange.FilesGivenUp(in.shardId(), in.list(StateDecoder::text));
+      case 122 ->
+          new ClusterChange.LogSalvaged(
+              in.server(),
+              in.number(),
+              in.list(StateDecoder::span),
+              in.flag(),
+              in.list(StateDecoder::number));
+      default -> throw StateDecoder.unknown("change", tag);
+    };
+  }
+
+  private static void write(ClusterChange.OfServer change, StateEncoder out) {
+    switch (change) {
+      case ClusterChange.ServerJoined(var name, var rack, var address, long token, var lease) ->
+          out.number(20).text(name).text(rack).text(address.toString()).number(token).millis(lease);
+      case ClusterChange.ServerReady(var server) -> out.number(21).server(server);
+      case ClusterChange.ManifestRecorded(var server, var place, var dropped) ->
+          out.number(30).server(server).place(place).list(dropped, StateEncoder::number);
+      case ClusterChange.ServerDied(var server, var cause, long micros, boolean crashed) ->
+          out.number(crashed ? 31 : 22).server(server).text(cause).number(micros);
+      case ClusterChange.LogSalvaged(
+              var server,
+              long operation,
+              var left,
+              boolean tailGivenUp,
+              var runs) ->
+          out.number(122)
+              .server(server)
+              .number(operation)
+              .list(left, StateEncoder::span)
+              .flag(tailGivenUp)
+              .list(runs, StateEncoder::number);
+      case ClusterChange.TailCut(var server, long entry) ->
+          out.number(120).server(server).number(entry);
+      case ClusterChange.RecoveryEnded(var server, long micros) ->
+          out.number(26).server(server).number(micros);
+      case ClusterChange.LogBequeathed(var server, var spans, var weights, long micros) ->
+          out.number(27)
+              .server(server)
+              .list(spans, StateEncoder::span)
+              .list(weights, StateEncoder::number)
+              .number(micros);
+    }
+  }
+
+  private static void write(ClusterChange.OfTable change, StateEncoder out) {
+    switch (change) {
+      case ClusterChange.TableAdded(var name, var families, var keys) ->
+          out.number(40)
+              .text(name)
+              .list(families, StateEncoder::family)
+              .list(keys, StateEncoder::key);
+      case ClusterChange.TablePublished(var table) -> out.number(41).table(table);
+      case ClusterChange.TableAltered(var table, var set, var dropped) ->
+          out.number(42)
+              .table(table)
+              .list(set, StateEncoder::family)
+              .list(dropped, StateEncoder::text);
+      case ClusterChange.SchemaSpread(var table, var micros) ->
+          out.number(43).table(table).number(micros);
+      case ClusterChange.TableRetired(var table) -> out.number(44).table(table);
+      case ClusterChange.TableRemoved(var table) -> out.number(45).table(table);
+    }
+  }
+
+  private static void write(ClusterChange.OfShards change, StateEncoder out) {
+    switch (change) {
+      case ClusterChange.ShardWanted(var shard, var goal) ->
+          out.number(60).shardId(shard).goal(goal);
+      case ClusterChange.ShardsAssigned(var server, var shards) ->
+          out.number(61).server(server).list(shards, StateEncoder::shardId);
+      case ClusterChange.ShardsAdvanced(var advance, var shards) ->
+          out.number(62).choice(advance, ADVANCES).list(shards, StateEncoder::shardId);
+      case ClusterChange.ShardSplit(var parent, var key) -> out.number(63).shardId(parent).key(key);
+      case ClusterChange.ShardsMerged(var lower, var upper) ->
+          out.number(64).shardId(lower).shardId(upper);
+      case ClusterChange.FileMoved(var shard, var path, var locator) ->
+          out.number(67).shardId(shard).text(path).locator(locator);
+      case ClusterChange.FilesGivenUp(var shard, var files) ->
+          out.number(123).shardId(shard).list(files, StateEncoder::text);
+      case ClusterChange.ContentsLost(var shard, var files, var servers) ->
+          out.number(121)
+              .shardId(shard)
+              .list(files, StateEncoder::text)
+              .list(servers, StateEncoder::server);
+      case ClusterChange.FilesChanged files ->
+          out.number(66)
+              .shardId(files.shard())
+              .list(files.added(), ChangeCodec::write)
+              .list(files.removed(), ChangeCodec::write)
+              .number(files.flushedThrough())
+              .flag(files.inheritanceFlushed());
+    }
+  }
+
+  private static void write(ClusterChange.OfDirectives change, StateEncoder out) {
+    switch (change) {
+      case ClusterChange.AutomationSwitched(var automation, boolean on) ->
+          out.number(110).automation(automation).flag(on);
+      case ClusterChange.DrainBegun(var server, long operation) ->
+          out.number(111).text(server).number(operation);
+      case ClusterChange.DrainReversed(var server) -> out.number(112).text(server);
+      case ClusterChange.DrainEnded(var server) -> out.number(113).text(server);
+    }
+  }
+
+  private static void write(StateEncoder out, SortedFileRef file) {
+    out.text(file.path()).number(file.bytes()).range(file.range()).locator(file.locator());
+  }
+
+  private static List<SortedFileRef> files(StateDecoder in) {
+    return in.list(_ -> new SortedFileRef(in.text(), in.number(), in.range(), in.locator()));
+  }
+}

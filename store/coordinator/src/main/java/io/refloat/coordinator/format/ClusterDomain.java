@@ -1,0 +1,47 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Codec;
+import io.refloat.procedure.Domain;
+import io.refloat.procedure.Procedure;
+import io.refloat.procedure.Waker;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The cluster's state, as the procedure engine needs to know it. */
+public final class ClusterDomain implements Domain<ClusterState, ClusterChange, Effect> {
+  private final ChangeCodec changes = new ChangeCodec();
+  private final ProcedureCodec procedures = new ProcedureCodec();
+
+  @Override
+  public ClusterState emptyState() {
+    return new ClusterState();
+  }
+
+  @Override
+  public void apply(ClusterState state, ClusterChange change, Waker waker) {
+    state.apply(change, waker);
+  }
+
+  @Override
+  public Codec<ClusterChange> changeCodec() {
+    return changes;
+  }
+
+  @Override
+  public Codec<Procedure<ClusterState, ClusterChange, Effect>> procedureCodec() {
+    return procedures;
+  }
+
+  @Override
+  public void writeSnapshot(ClusterState state, OutputStream out) {
+    StateEncoder.toStream(out, encoder -> ClusterImageFormat.write(encoder, state.image()));
+  }
+
+  @Override
+  public ClusterState readSnapshot(InputStream in) {
+    return new ClusterState(ClusterImageFormat.read(new StateDecoder(in)));
+  }
+}

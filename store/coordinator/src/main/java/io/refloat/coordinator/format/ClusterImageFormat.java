@@ -1,0 +1,275 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.CheckpointRef;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.CrashCount;
+import io.refloat.coordinator.state.Drain;
+import io.refloat.coordinator.state.FencedWalState;
+import io.refloat.coordinator.state.IdCounters;
+import io.refloat.coordinator.state.OperatorSettings;
+import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardContents;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableDescriptor;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.protocol.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
+final class ClusterImageFormat {
+  private static final int VERSION = 10;
+
+  /** The version before. It has no files that are given up. */
+  private static final int WITHOUT_GIVEN_UP = 9;
+
+  /** The one before that. Its dead logs have no holes. */
+  private static final int WITHOUT_HOLES = 8;
+
+  private static final List<Phase> PHASES =
+      List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
+  private static final List<ServerState.Stage> SERVER_STAGES =
+      List.of(ServerState.Stage.JOINING, ServerState.Stage.LIVE, ServerState.Stage.DEAD);
+  private static final List<TableState.Stage> TABLE_STAGES =
+      List.of(TableState.Stage.CREATING, TableState.Stage.SERVING, TableState.Stage.DROPPING);
+  private static final List<RecoveryState.Stage> RECOVERY_STAGES =
+      List.of(
+          RecoveryState.Stage.FENCING, RecoveryState.Stage.REOPENING, RecoveryState.Stage.ENDED);
+
+  private ClusterImageFormat() {}
+
+  static void write(StateEncoder out, ClusterImage image) {
+    IdCounters last = image.counters();
+    // So that an earlier release can still take over, except while a file is being given up.
+    boolean givenUp = image.shards().stream().anyMatch(it -> it.contents().hasGivenUpFiles());
+    long version = givenUp ? VERSION : WITHOUT_GIVEN_UP;
+    out.number(version)
+        .number(last.table())
+        .number(last.shard())
+        .number(last.epoch())
+        .number(last.incarnation())
+        .time(image.time())
+        .list(image.servers(), ClusterImageFormat::writeServer)
+        .list(image.recoveries(), ClusterImageFormat::writeRecovery)
+        .list(image.tables(), ClusterImageFormat::writeTable)
+        .list(image.shardsByKey(), (_, shard) -> writeShard(out, shard, version))
+        .list(
+            new TreeMap<>(image.sharedFiles()).entrySet(),
+            (_, file) -> out.text(file.getKey()).number(file.getValue()))
+        .list(image.garbage(), StateEncoder::text)
+        .list(image.manifests(), ClusterImageFormat::writeManifest)
+        .list(image.deadLogs(), ClusterImageFormat::writeDeadLog)
+        .list(image.directives().switchedOff(), StateEncoder::automation)
+        .list(image.directives().drains(), ClusterImageFormat::writeDrain);
+  }
+
+  static ClusterImage read(StateDecoder in) {
+    long version = in.number();
+    if (version > VERSION || version < WITHOUT_HOLES) {
+      throw StateDecoder.unknown("snapshot format", version);
+    }
+
+    return new ClusterImage(
+        new IdCounters(in.number(), in.number(), in.number(), in.number()),
+        in.time(),
+        in.list(ClusterImageFormat::readServer),
+        in.list(ClusterImageFormat::readRecovery),
+        in.list(ClusterImageFormat::readTable),
+        in.list(_ -> readShard(in, version)),
+        in.list(_ -> Map.entry(in.text(), in.integer())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        in.list(StateDecoder::text),
+        in.list(_ -> new CheckpointRef(in.server(), in.place(), in.list(StateDecoder::number))),
+        in.list(_ -> readDeadLog(in, version)),
+        new OperatorSettings(
+            Set.copyOf(in.list(StateDecoder::automation)),
+            in.list(
+                _ ->
+                    new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))));
+  }
+
+  private static void writeDeadLog(StateEncoder out, FencedWalState log) {
+    out.server(log.server())
+        .list(log.tail(), StateEncoder::span)
+        .list(log.salvages(), StateEncoder::number)
+        .list(log.lostRuns(), StateEncoder::number);
+  }
+
+  private static FencedWalState readDeadLog(StateDecoder in, long version) {
+    return version == WITHOUT_HOLES
+        ? new FencedWalState(in.server(), in.list(StateDecoder::span))
+        : new FencedWalState(
+            in.server(),
+            in.list(StateDecoder::span),
+            in.list(StateDecoder::number),
+            in.list(StateDecoder::number));
+  }
+
+  private static void writeDrain(StateEncoder out, Drain drain) {
+    out.text(drain.server())
+        .number(drain.operation())
+        .list(drain.shards(), StateEncoder::shardId)
+        .flag(drain.undoing());
+  }
+
+  private static void writeManifest(StateEncoder out, CheckpointRef manifest) {
+    out.server(manifest.server())
+        .place(manifest.place())
+        .list(manifest.files(), StateEncoder::number);
+  }
+
+  private static void writeServer(StateEncoder out, ServerState server) {
+    out.server(server.incarnation())
+        .text(server.name())
+        .text(server.rack())
+        .text(server.address().toString())
+        .number(server.joinToken())
+        .millis(server.lease())
+        .choice(server.stage(), SERVER_STAGES);
+  }
+
+  private static ServerState readServer(StateDecoder in) {
+    return new ServerState(
+        in.server(),
+        in.text(),
+        in.text(),
+        Address.parse(in.text()),
+        in.number(),
+        in.millis(),
+        in.choice(SERVER_STAGES));
+  }
+
+  private static void writeRecovery(StateEncoder out, RecoveryState recovery) {
+    RecoveryState.Times times = recovery.times();
+    out.server(recovery.incarnation())
+        .text(recovery.server())
+        .text(recovery.cause())
+        .list(recovery.orphans(), StateEncoder::shardId)
+        .number(recovery.logBytes())
+        .choice(recovery.stage(), RECOVERY_STAGES)
+        .number(times.detected())
+        .number(times.fenced())
+        .number(times.opened());
+  }
+
+  private static RecoveryState readRecovery(StateDecoder in) {
+    return new RecoveryState(
+        in.server(),
+        in.text(),
+        in.text(),
+        in.list(StateDecoder::shardId),
+        in.number(),
+        in.choice(RECOVERY_STAGES),
+        new RecoveryState.Times(in.number(), in.number(), in.number()));
+  }
+
+  private static void writeTable(StateEncoder out, TableState.Head table) {
+    TableDescriptor schema = table.schema();
+    out.table(schema.table())
+        .text(schema.name())
+        .number(schema.version())
+        .list(schema.families(), StateEncoder::family)
+        .number(schema.lastFamilyId())
+        .number(table.spreadVersion())
+        .choice(table.stage(), TABLE_STAGES)
+        .number(table.mapVersion())
+        .number(table.firstShards());
+  }
+
+  private static TableState.Head readTable(StateDecoder in) {
+    var schema =
+        new TableDescriptor(
+            in.table(), in.text(), in.number(), in.list(StateDecoder::family), in.integer());
+    return new TableState.Head(
+        schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
+  }
+
+  private static void writeShard(StateEncoder out, ShardState shard, long version) {
+    out.shardId(shard.id()).table(shard.table()).range(shard.range());
+    out.list(
+        shard.contents().files(),
+        (_, file) -> {
+          writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
+          out.locator(file.locator());
+          if (version > WITHOUT_GIVEN_UP) {
+            out.flag(file.givenUp());
+          }
+        });
+    out.list(
+        shard.contents().bequests(),
+        (_, bequest) -> {
+          writeRange(
+              out.server(bequest.server()).number(bequest.epoch().value()), bequest.range(), shard);
+          out.number(bequest.flushedThrough()).number(bequest.bytes());
+        });
+    out.number(shard.contents().filesLostThrough().value());
+    Assignment assignment = shard.assignment();
+    out.choice(assignment.phase(), PHASES)
+        .server(assignment.server())
+        .number(assignment.epoch().value())
+        .number(assignment.changesRecorded())
+        .number(assignment.flushedThrough())
+        .millis(assignment.formerLease())
+        .number(assignment.crashes().inARow())
+        .number(assignment.crashes().whileOpening())
+        .flag(assignment.crashes().singledOut())
+        .goal(shard.goal())
+        .number(shard.version());
+  }
+
+  private static ShardState readShard(StateDecoder in, long version) {
+    ShardId id = in.shardId();
+    TableId table = in.table();
+    RowKeyRange range = in.range();
+    List<SortedFileRef> files =
+        in.list(
+            _ ->
+                new SortedFileRef(
+                    in.text(),
+                    in.number(),
+                    readRange(in, range),
+                    in.locator(),
+                    version > WITHOUT_GIVEN_UP && in.flag()));
+    List<UnflushedWalRef> bequests = in.list(_ -> readBequest(in, range));
+    var contents = new ShardContents(files, bequests, in.epoch());
+    var assignment =
+        new Assignment(
+            in.choice(PHASES),
+            in.server(),
+            in.epoch(),
+            in.number(),
+            in.number(),
+            in.millis(),
+            new CrashCount(in.integer(), in.integer(), in.flag()));
+    return new ShardState(id, table, range, contents, assignment, in.goal(), in.number());
+  }
+
+  private static UnflushedWalRef readBequest(StateDecoder in, RowKeyRange whole) {
+    return new UnflushedWalRef(
+        in.server(), in.epoch(), readRange(in, whole), in.number(), in.number());
+  }
+
+  /** Nearly every reference has its shard's own range, which is then neither stored nor copied. */
+  private static void writeRange(StateEncoder out, RowKeyRange range, ShardState shard) {
+    boolean whole = range.equals(shard.range());
+    out.flag(whole);
+    if (!whole) {
+      out.range(range);
+    }
+  }
+
+  private static RowKeyRange readRange(StateDecoder in, RowKeyRange whole) {
+    return in.flag() ? whole : in.range();
+  }
+}

@@ -1,0 +1,129 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.AbandonLost;
+import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DrainServer;
+import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.FamilyAlteration;
+import io.refloat.coordinator.operations.FamilyAlteration.Expectation;
+import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MaintainTable;
+import io.refloat.coordinator.operations.MergeShards;
+import io.refloat.coordinator.operations.MoveShard;
+import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.operations.SwitchAutomation;
+import io.refloat.coordinator.operations.UndrainServer;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Loss;
+import io.refloat.procedure.Codec;
+import io.refloat.procedure.Procedure;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/** The stored form of each procedure. A change to a procedure's steps needs a new tag, too. */
+final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChange, Effect>> {
+  private static final List<Loss.Kind> LOSSES =
+      List.of(Loss.Kind.SORTED_FILE, Loss.Kind.LOG, Loss.Kind.RUNS);
+  private static final List<Expectation> EXPECTATIONS =
+      List.of(Expectation.EITHER, Expectation.PRESENT, Expectation.ABSENT);
+
+  @Override
+  public byte[] encode(Procedure<ClusterState, ClusterChange, Effect> procedure) {
+    return StateEncoder.toBytes(
+        out -> {
+          switch (procedure) {
+            case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
+            case AbandonLost(var losses, var shards) ->
+                out.number(40)
+                    .list(losses, ProcedureCodec::write)
+                    .list(shards, StateEncoder::shardId);
+            case Operation operation -> write(operation, out);
+            case DrainServer(var server) -> out.number(30).text(server);
+            case UndrainServer(var server) -> out.number(31).text(server);
+            case SwitchAutomation(var automation, boolean on) ->
+                out.number(32).automation(automation).flag(on);
+            default -> throw new IllegalArgumentException("cannot store " + procedure);
+          }
+        });
+  }
+
+  private static void write(StateEncoder out, Loss loss) {
+    out.choice(loss.kind(), LOSSES).text(loss.path()).server(loss.server()).number(0);
+  }
+
+  private static Loss loss(StateDecoder in) {
+    var loss = new Loss(in.choice(LOSSES), in.text(), in.server());
+    in.number(); // where earlier releases cut a log
+    return loss;
+  }
+
+  private static void write(StateEncoder out, FamilyAlteration change) {
+    out.text(change.name()).flag(change.maxVersions().isPresent());
+    change.maxVersions().ifPresent(out::number);
+    out.flag(change.maxAgeMicros().isPresent());
+    change.maxAgeMicros().ifPresent(out::number);
+    out.choice(change.expected(), EXPECTATIONS);
+  }
+
+  private static FamilyAlteration familyChange(StateDecoder in) {
+    return new FamilyAlteration(
+        in.text(),
+        in.flag() ? Optional.of(in.integer()) : Optional.empty(),
+        in.flag() ? Optional.of(in.number()) : Optional.empty(),
+        in.choice(EXPECTATIONS));
+  }
+
+  private static void write(Operation operation, StateEncoder out) {
+    switch (operation) {
+      case CreateTable(var table, var families, var keys) ->
+          out.number(2)
+              .text(table)
+              .list(families, StateEncoder::family)
+              .list(keys, StateEncoder::key);
+      case AlterTable(var table, var changes, var dropped) ->
+          out.number(9)
+              .text(table)
+              .list(changes, ProcedureCodec::write)
+              .list(dropped, StateEncoder::text);
+      case DropTable(var table) -> out.number(4).text(table);
+      case HoldTable(var table) -> out.number(5).text(table);
+      case MaintainTable(var table, boolean compact, var from) ->
+          out.number(compact ? 21 : 20).text(table).key(from);
+      case SplitShard(var table, var key) -> out.number(6).text(table).key(key);
+      case MergeShards(var table, var key) -> out.number(7).text(table).key(key);
+      case MoveShard(var table, var key, var target, var origin) ->
+          out.number(8).text(table).key(key).text(target).server(origin);
+    }
+  }
+
+  @Override
+  public Procedure<ClusterState, ClusterChange, Effect> decode(ByteBuffer bytes) {
+    var in = new StateDecoder(bytes);
+    int tag = in.integer();
+    return switch (tag) {
+      case 1 -> new RecoverServer(in.server(), in.text());
+      case 2 ->
+          new CreateTable(in.text(), in.list(StateDecoder::family), in.list(StateDecoder::key));
+      case 4 -> new DropTable(in.text());
+      case 5 -> new HoldTable(in.text());
+      case 6 -> new SplitShard(in.text(), in.key());
+      case 7 -> new MergeShards(in.text(), in.key());
+      case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
+      case 9 ->
+          new AlterTable(
+              in.text(), in.list(ProcedureCodec::familyChange), in.list(StateDecoder::text));
+      case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
+      case 30 -> new DrainServer(in.text());
+      case 31 -> new UndrainServer(in.text());
+      case 32 -> new SwitchAutomation(in.automation(), in.flag());
+      case 40 -> new AbandonLost(in.list(ProcedureCodec::loss), in.list(StateDecoder::shardId));
+      default -> throw StateDecoder.unknown("procedure", tag);
+    };
+  }
+}

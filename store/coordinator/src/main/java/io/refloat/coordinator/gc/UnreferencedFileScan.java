@@ -1,0 +1,71 @@
+package io.refloat.coordinator.gc;
+
+import io.refloat.coordinator.core.CallResult;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Now and then looks through shared storage for {@link UnreferencedFiles}, such as the flush of a
+ * server that died before reporting it. It only records what it finds, which a deposed coordinator
+ * cannot do.
+ */
+public final class UnreferencedFileScan {
+  private static final Logger log = LoggerFactory.getLogger(UnreferencedFileScan.class);
+  private static final Duration INTERVAL = Duration.ofMinutes(5);
+  private static final int PAGE = 4096;
+  private static final int MOST_PER_SWEEP = 100_000;
+
+  private final Term term;
+
+  public UnreferencedFileScan(Term term) {
+    this.term = term;
+  }
+
+  /** Sweeps now and then, by the clock that runs on from term to term, so short terms sweep too. */
+  public void schedule(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    long sinceLastDue = transaction.clock().toNanos() % INTERVAL.toNanos();
+    transaction.after(
+        INTERVAL.minusNanos(sinceLastDue),
+        later -> {
+          ClusterImage image = later.state().image();
+          term.inBackground("sweep", () -> find(new UnreferencedFiles(image)), this::found);
+        });
+  }
+
+  private List<String> find(UnreferencedFiles strays) {
+    var found = new ArrayList<String>();
+    for (String folder : StorageLayout.FOLDERS) {
+      List<StoragePath> page = term.storage().list(folder, "", PAGE);
+      while (!page.isEmpty() && found.size() < MOST_PER_SWEEP) {
+        page.stream().map(StoragePath::name).filter(strays::contains).forEach(found::add);
+        page = term.storage().list(folder, page.getLast().name(), PAGE);
+      }
+    }
+    return found;
+  }
+
+  private void found(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      CallResult<List<String>> answer) {
+    switch (answer) {
+      case CallResult.Replied(List<String> paths) -> {
+        if (!paths.isEmpty()) {
+          transaction.change(new ClusterChange.GarbageFound(paths));
+        }
+      }
+      case CallResult.Failed(Throwable cause) -> log.warn("The sweep failed: {}", cause.toString());
+    }
+    schedule(transaction);
+  }
+}

@@ -1,0 +1,145 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.CheckpointRef;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.Loss;
+import io.refloat.coordinator.state.LossIndex;
+import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Resource;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.StorageLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Goes on without files and logs that shared storage has lost. This is the only way in which an
+ * acknowledged write is ever given up, and only an operator asks for it.
+ *
+ * <p>It locks no table or shard, because an operation that waits for a shard which cannot open
+ * would hold that lock for ever. Like a recovery, it changes no shard's goal.
+ *
+ * @param shards those that suffered, once they have been relieved of the losses
+ */
+public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Refusable {
+  public AbandonLost(List<Loss> losses) {
+    this(losses, List.of());
+  }
+
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return List.of(Resource.named("lost data").shared());
+  }
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::check, Step::done)
+        .commit("give them up", Step::done)
+        .then("find what is left of the logs", this::salvageLogs)
+        .then("take the files from their shards", this::relieveShards)
+        .then("wait for the shards to open", this::awaitShards);
+  }
+
+  /** A log may also have the edits of lost runs. One that was not named must get a true fence. */
+  private Next salvageLogs(Step<ClusterState, ClusterChange, Effect> step) {
+    ClusterState state = step.state();
+    long operation = step.id().value();
+    var awaited = new ArrayList<IncarnationId>();
+    for (IncarnationId server : losses.stream().map(Loss::server).distinct().toList()) {
+      boolean named = ofKind(losses, Loss.Kind.LOG).map(Loss::server).anyMatch(server::equals);
+      boolean unfenced =
+          state.servers().recoveryOf(server).filter(RecoveryState::needsLog).isPresent();
+      if (unfenced
+          || state.deadLog(server).filter(log -> !log.salvages().contains(operation)).isPresent()) {
+        awaited.add(server);
+        if (named || !unfenced) {
+          step.send(new Effect.SalvageLog(server, operation, named, lostRunsOf(server, state)));
+        }
+      }
+    }
+    return awaited.isEmpty() ? step.done() : step.waitForAny(awaited);
+  }
+
+  private List<Long> lostRunsOf(IncarnationId server, ClusterState state) {
+    Set<String> paths = losses.stream().map(Loss::path).collect(Collectors.toSet());
+    return state.manifests().of(server).map(CheckpointRef::files).orElse(List.of()).stream()
+        .filter(file -> paths.contains(StorageLayout.aheadFile(server.value(), file)))
+        .toList();
+  }
+
+  /** What is left of a file is copied as a shard opens, so the shard is closed and opened anew. */
+  private Next relieveShards(Step<ClusterState, ClusterChange, Effect> step) {
+    var index = new LossIndex(losses);
+    List<ShardState> hit =
+        step.state().shards().stream()
+            .filter(shard -> !index.hitsOn(shard).isEmpty())
+            .sorted(Comparator.comparing(ShardState::id))
+            .toList();
+    for (ShardState shard : hit) {
+      List<Loss> own = index.hitsOn(shard).stream().map(LossIndex.Hit::loss).toList();
+      List<String> files = ofKind(own, Loss.Kind.SORTED_FILE).map(Loss::path).toList();
+      step.change(new ClusterChange.FilesGivenUp(shard.id(), files));
+      if (shard.phase() == Phase.OPENING || shard.phase() == Phase.OPEN) {
+        step.change(
+            new ClusterChange.ShardsAdvanced(ClusterChange.Advance.CLOSING, List.of(shard.id())));
+      }
+    }
+    return step.remember(new AbandonLost(losses, hit.stream().map(ShardState::id).toList())).done();
+  }
+
+  private static Stream<Loss> ofKind(List<Loss> losses, Loss.Kind kind) {
+    return losses.stream().filter(loss -> loss.kind() == kind);
+  }
+
+  private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
+    ClusterState state = step.state();
+    // The others may be their children by now.
+    return Stream.concat(
+            shards.stream().map(state::findShard).filter(Optional::isPresent).map(Optional::get),
+            state.shards().stream().filter(shard -> shard.contents().hasGivenUpFiles()))
+        .filter(AbandonLost::isAwaited)
+        .findFirst()
+        .map(ShardState::id)
+        .map(step::waitFor)
+        .orElseGet(step::done);
+  }
+
+  /** A server reports what it has made of the files only once it serves. */
+  private static boolean isAwaited(ShardState shard) {
+    return shard.isMissed() || (shard.phase() == Phase.OPEN && shard.contents().hasGivenUpFiles());
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.when(
+        losses.isEmpty(), Refusal.Kind.INVALID, "none of that is both lost and needed by a shard");
+  }
+
+  @Override
+  public String kind() {
+    return "abandon_lost";
+  }
+
+  @Override
+  public String description() {
+    List<String> paths = losses.stream().limit(3).map(Loss::path).toList();
+    int more = losses.size() - paths.size();
+    return "go on without "
+        + (paths.isEmpty() ? "nothing" : String.join(", ", paths))
+        + (more > 0 ? " and " + more + " more" : "");
+  }
+}

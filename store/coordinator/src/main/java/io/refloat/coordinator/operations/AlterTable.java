@@ -1,0 +1,88 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.TableDescriptor;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.Limits;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Adds, changes and drops a table's families, while it serves. */
+public record AlterTable(String table, List<FamilyAlteration> changes, List<String> dropped)
+    implements Operation {
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::check, Step::done)
+        .commit("change the schema", this::alter)
+        .then("hand it to the table's servers", this::spread);
+  }
+
+  private Next alter(Step<ClusterState, ClusterChange, Effect> step) {
+    TableDescriptor schema = tableIn(step.state()).schema();
+    return step.change(new ClusterChange.TableAltered(schema.table(), mergedWith(schema), dropped))
+        .done();
+  }
+
+  private List<FamilyDescriptor> mergedWith(TableDescriptor schema) {
+    return changes.stream().map(change -> change.mergedWith(schema)).toList();
+  }
+
+  private List<FamilyDescriptor> familiesLeftOf(TableDescriptor schema) {
+    return schema.altered(mergedWith(schema), dropped).families();
+  }
+
+  private Next spread(Step<ClusterState, ClusterChange, Effect> step) {
+    TableState altered = tableIn(step.state());
+    return altered.isSchemaSpread()
+        ? step.done()
+        : step.send(new Effect.SpreadSchema(altered.id(), altered.schema().version()))
+            .waitFor(table);
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.unlessTableExists(state, table)
+        .or(() -> refusal(tableIn(state).schema()))
+        .or(() -> tooLarge(state));
+  }
+
+  private Optional<Refusal> tooLarge(ClusterState state) {
+    TableDescriptor schema = tableIn(state).schema();
+    return FamilyLimit.refusal(state, schema.families(), familiesLeftOf(schema));
+  }
+
+  private Optional<Refusal> refusal(TableDescriptor schema) {
+    return Stream.concat(
+            dropped.stream().map(family -> Refusal.unlessFamilyExists(schema, family)),
+            changes.stream().map(change -> change.refusal(schema)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> tooMany(familiesLeftOf(schema).size()));
+  }
+
+  private static Optional<Refusal> tooMany(int left) {
+    return Refusal.when(
+        left > Limits.MAX_FAMILIES,
+        Refusal.Kind.INVALID,
+        "a table has at most " + Limits.MAX_FAMILIES + " families, and this would leave " + left);
+  }
+
+  @Override
+  public String kind() {
+    return "alter_table";
+  }
+
+  @Override
+  public String description() {
+    return "alter " + table;
+  }
+}

@@ -1,0 +1,85 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates a table, which clients see only once all of its shards serve. */
+public record CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys)
+    implements Operation {
+  /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
+  private static final long MAX_SHARDS_PER_SERVER = 10_000;
+
+  /** A shard counts once more for each such length of its key, which several nodes hold. */
+  private static final int KEY_BYTES_PER_SHARD = 512;
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step("add the table, hidden", this::add, step -> DropTable.remove(step, table))
+        .step("open its shards", this::awaitShards, Step::done)
+        .commit("show it to clients", this::publish);
+  }
+
+  /** Its lock does not keep other tables from taking the room that the check saw. */
+  private Next add(Step<ClusterState, ClusterChange, Effect> step) {
+    return tooLarge(step.state())
+        .map(why -> step.fail(why.message()))
+        .orElseGet(
+            () -> step.change(new ClusterChange.TableAdded(table, families, splitKeys)).done());
+  }
+
+  private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
+    return step.until(tableIn(step.state()).offlineShards() == 0, table);
+  }
+
+  private Next publish(Step<ClusterState, ClusterChange, Effect> step) {
+    return step.change(new ClusterChange.TablePublished(tableIn(step.state()).id())).done();
+  }
+
+  /** A namesake that is being created or dropped may be gone by the time we have its lock. */
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.when(
+            Refusal.unlessTableExists(state, table).isEmpty(),
+            Refusal.Kind.ALREADY_EXISTS,
+            "table '" + table + "' already exists")
+        .or(() -> tooLarge(state));
+  }
+
+  private Optional<Refusal> tooLarge(ClusterState state) {
+    long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
+    long taken = state.shards().stream().mapToLong(it -> weightOf(it.range().start())).sum();
+    long wanted = 1 + splitKeys.stream().mapToLong(CreateTable::weightOf).sum();
+    return Refusal.when(
+            taken + wanted > most,
+            Refusal.Kind.INVALID,
+            "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
+                .formatted(most, Math.max(most - taken, 0)))
+        .or(() -> FamilyLimit.refusal(state, List.of(), families));
+  }
+
+  private static long weightOf(RowKey key) {
+    return 1L + key.bytes().length / KEY_BYTES_PER_SHARD;
+  }
+
+  @Override
+  public String kind() {
+    return "create_table";
+  }
+
+  @Override
+  public String description() {
+    return "create "
+        + table
+        + (splitKeys.isEmpty() ? "" : " in " + (splitKeys.size() + 1) + " shards");
+  }
+}

@@ -1,0 +1,23 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Procedure;
+import io.refloat.procedure.Step;
+import java.util.Optional;
+
+/** A procedure that an operator can submit, and that the state of the cluster may rule out. */
+public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect> {
+  /**
+   * Why it cannot be done now, if so. This is asked when it is submitted, and again once it has its
+   * locks, since those ahead of it may have changed the answer.
+   */
+  Optional<Refusal> refusal(ClusterState state);
+
+  /** The first step of every plan. It has nothing to undo. */
+  default Next check(Step<ClusterState, ClusterChange, Effect> step) {
+    return refusal(step.state()).map(why -> step.fail(why.message())).orElseGet(step::done);
+  }
+}

@@ -1,0 +1,70 @@
+package io.refloat.coordinator.placement;
+
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Knows which servers may be given shards. After a takeover, or a time with no server at all, it
+ * holds back until the servers have gathered, or else the first to return would get every shard.
+ */
+public final class PlacementGate {
+  private final FailureDetector detector;
+
+  /** How long to wait for one more server after the latest has come. */
+  private final Duration stragglers;
+
+  private boolean gathering = true;
+  private Set<IncarnationId> veterans = Set.of();
+  private int mostPresent;
+  private long lastArrivalNanos;
+
+  public PlacementGate(FailureDetector detector, Timeouts timeouts) {
+    this.stragglers = timeouts.stall();
+    this.detector = detector;
+  }
+
+  /** The servers among which to place shards, or none if it is better to wait. */
+  public List<ServerState> candidates(ClusterState state, long nowNanos) {
+    List<ServerState> present =
+        state.servers().latest().stream()
+            .filter(server -> detector.isResponsive(server.incarnation()))
+            .toList();
+    if (present.isEmpty()) {
+      beginGathering(state);
+    } else if (gathering) {
+      if (present.size() > mostPresent) {
+        mostPresent = present.size();
+        lastArrivalNanos = nowNanos;
+      }
+      gathering =
+          present.size() < state.servers().latest().size()
+              && !areMostVeteransAmong(present)
+              && nowNanos - lastArrivalNanos < stragglers.toNanos();
+    }
+    return gathering ? List.of() : present;
+  }
+
+  private void beginGathering(ClusterState state) {
+    gathering = true;
+    mostPresent = 0;
+    veterans =
+        state.servers().latest().stream()
+            .filter(server -> server.stage() == ServerState.Stage.LIVE)
+            .map(ServerState::incarnation)
+            .filter(server -> !state.shardsOn(server).isEmpty())
+            .collect(Collectors.toSet());
+  }
+
+  /** Then the cluster has not restarted, and those who are missing are not about to return. */
+  private boolean areMostVeteransAmong(List<ServerState> present) {
+    long back = present.stream().filter(server -> veterans.contains(server.incarnation())).count();
+    return back > 0 && 2 * back >= veterans.size();
+  }
+}

@@ -1,0 +1,209 @@
+package io.refloat.coordinator.recovery;
+
+import io.refloat.coordinator.assignment.LeaseExpiries;
+import io.refloat.coordinator.core.CallResult;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.TargetState;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fences the logs of dead servers, and bequeaths each to the shards that it had. */
+public final class WalFencer {
+  private static final Logger log = LoggerFactory.getLogger(WalFencer.class);
+  private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+
+  private final Term term;
+  private final LeaseExpiries leases;
+  private final ReportedLoads loads;
+  private final Map<IncarnationId, String> troubles = new ConcurrentHashMap<>();
+  private final Set<Effect.SalvageLog> salvaging = ConcurrentHashMap.newKeySet();
+
+  public WalFencer(Term term, LeaseExpiries leases, ReportedLoads loads) {
+    this.term = term;
+    this.leases = leases;
+    this.loads = loads;
+  }
+
+  /** Why the last attempt to fence its log failed, unless that is missing. For any thread. */
+  public Optional<String> troubleWith(IncarnationId server) {
+    return Optional.ofNullable(troubles.get(server));
+  }
+
+  /** Whether an order that names its log is still to be carried out. For any thread. */
+  public boolean isBeingGivenUp(IncarnationId server) {
+    return salvaging.stream().anyMatch(it -> it.server().equals(server) && it.tailGivenUp());
+  }
+
+  /** Fences the log, and records that it has. */
+  public void fence(IncarnationId server) {
+    term.engine().post(transaction -> fence(transaction.state(), server, 1));
+  }
+
+  /** Records what is left of a log. One that has no fence yet gets one as well as can be. */
+  public void salvage(Effect.SalvageLog order) {
+    term.engine()
+        .post(
+            _ -> {
+              if (salvaging.add(order)) {
+                salvage(order, 1);
+              }
+            });
+  }
+
+  private void salvage(Effect.SalvageLog order, int attempt) {
+    var path = new StoragePath(StorageLayout.serverLog(order.server().value()));
+    term.inBackground(
+        "salvage " + path,
+        () -> term.storage().salvageLog(path),
+        (transaction, answer) -> {
+          switch (answer) {
+            case CallResult.Replied(FencedLog left) -> {
+              salvaging.remove(order);
+              bequeath(transaction, order.server(), left::spans);
+              transaction.change(
+                  new ClusterChange.LogSalvaged(
+                      order.server(),
+                      order.operation(),
+                      left.spans(),
+                      order.tailGivenUp(),
+                      order.lostRuns()));
+              log.warn(
+                  "Going on with what is left of {}: {} of the entries from {} to {}",
+                  path,
+                  left.spans().stream().mapToLong(span -> span.end() - span.first()).sum(),
+                  left.first(),
+                  left.end());
+            }
+            case CallResult.Failed(Throwable cause) -> {
+              log.warn("Cannot salvage {} yet: {}", path, cause.toString());
+              transaction.after(RETRY.after(attempt), _ -> salvage(order, attempt + 1));
+            }
+          }
+        });
+  }
+
+  /** A plain fence would then count the missing entries as owed. */
+  private boolean isBeingSalvaged(IncarnationId server) {
+    return salvaging.stream().anyMatch(order -> order.server().equals(server));
+  }
+
+  /** Tries until it succeeds: nothing may happen to the server's shards before. */
+  private void fence(ClusterState state, IncarnationId server, int attempt) {
+    if (!needsFence(state, server) || isBeingSalvaged(server)) {
+      troubles.remove(server);
+      return;
+    }
+    boolean mustExist = holdsWantedEdits(state, server);
+    var path = new StoragePath(StorageLayout.serverLog(server.value()));
+    term.inBackground(
+        "fence " + path,
+        () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
+        (transaction, answer) -> {
+          switch (answer) {
+            case CallResult.Replied(FencedLog fenced) -> {
+              troubles.remove(server);
+              if (!isBeingSalvaged(server)) {
+                bequeath(transaction, server, () -> spansOwed(server, fenced));
+              }
+            }
+            case CallResult.Failed(Throwable cause) -> {
+              complain(server, path, cause, attempt);
+              transaction.after(
+                  RETRY.after(attempt), later -> fence(later.state(), server, attempt + 1));
+            }
+          }
+        });
+  }
+
+  /** It no longer does once an operator has given the log up. */
+  private static boolean needsFence(ClusterState state, IncarnationId server) {
+    return state.servers().recoveryOf(server).filter(RecoveryState::needsLog).isPresent();
+  }
+
+  /**
+   * A server is given shards only once it has a log. One that died sooner may never have made it.
+   */
+  private static boolean holdsWantedEdits(ClusterState state, IncarnationId server) {
+    return state.servers().recoveryOf(server).orElseThrow().orphans().stream()
+        .anyMatch(orphan -> !(state.shard(orphan).goal() instanceof TargetState.Discarded));
+  }
+
+  private void complain(IncarnationId server, StoragePath path, Throwable cause, int attempt) {
+    troubles.remove(server);
+    if (!(cause instanceof StorageException e && e.reason() == StorageException.Reason.NOT_FOUND)) {
+      log.warn("Cannot fence {} yet: {}", path, cause.toString());
+      troubles.put(server, String.valueOf(cause.getMessage()));
+    } else if (Integer.bitCount(attempt) == 1) {
+      alarm(
+          "The log {} is missing, and may have held acknowledged writes. Its shards stay offline"
+              + " until it is restored, or given up with 'refloat lost abandon'",
+          path);
+    }
+  }
+
+  /**
+   * Logs an error once this coordinator has proved to be still active. One that was deposed may be
+   * looking at a log that its successor has recovered and rightly deleted.
+   */
+  private void alarm(String format, Object... arguments) {
+    term.engine().transact(_ -> true).thenRun(() -> log.error(format, arguments));
+  }
+
+  /**
+   * The spans of the log, and one more for any entries that its server had acknowledged and the
+   * storage has lost. No heir can read that one, so none serves a shard without those edits.
+   */
+  private List<Span> spansOwed(IncarnationId server, FencedLog fenced) {
+    long owed = loads.logEndOf(server);
+    if (owed <= fenced.end()) {
+      return fenced.spans();
+    }
+    alarm(
+        "The log of {} ends at entry {}, but its server had acknowledged writes up to entry {}."
+            + " Shards that may have had writes in between will not open",
+        server,
+        fenced.end(),
+        owed);
+    var lost = new Span(fenced.end(), owed, owed - fenced.end());
+    return Stream.concat(fenced.spans().stream(), Stream.of(lost)).toList();
+  }
+
+  private void bequeath(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      Supplier<List<Span>> spans) {
+    if (!needsFence(transaction.state(), server)) {
+      return;
+    }
+    List<ShardId> orphans =
+        transaction.state().servers().recoveryOf(server).orElseThrow().orphans();
+    leases.fenced(orphans);
+    // At least 1, so that with no report all weigh the same.
+    List<Long> weights =
+        orphans.stream().map(shard -> 1 + loads.unflushedBytesOf(server, shard)).toList();
+    transaction.change(
+        new ClusterChange.LogBequeathed(server, spans.get(), weights, transaction.wallMicros()));
+  }
+}

@@ -1,0 +1,172 @@
+package io.refloat.coordinator.shardmap;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.Environment;
+import io.refloat.procedure.Engine;
+import io.refloat.protocol.Callers;
+import io.refloat.protocol.admin.WatchMapReply;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Follows one table's map on the core's thread on behalf of all its followers, in rounds. It ends
+ * with the table, with this coordinator's term, or when nobody has asked for a while.
+ */
+final class ShardMapFeed {
+  private static final Duration KEPT_UNASKED = Duration.ofSeconds(10);
+  private static final int MOST_WAITING = 100_000;
+
+  private final String name;
+  private final long tableId;
+  private final Environment environment;
+  private final DeltaPageCache shelf;
+  private final PublishInterval pace;
+
+  // Guarded by this.
+  private final RecentDeltas recent;
+  private final Set<Follower> waiting = new LinkedHashSet<>();
+  private long reachedVersion;
+  private long askedNanos;
+  private boolean ended;
+
+  private record Follower(long known, CompletableFuture<Optional<WatchMapReply>> reply) {}
+
+  ShardMapFeed(
+      ShardMapDelta first, Environment environment, DeltaPageCache shelf, PublishInterval pace) {
+    this.name = first.schema().getName();
+    this.tableId = first.schema().getId();
+    this.environment = environment;
+    this.shelf = shelf;
+    this.pace = pace;
+    this.recent = new RecentDeltas(first);
+    this.askedNanos = environment.nanos();
+  }
+
+  boolean isOf(String table) {
+    return name.equals(table);
+  }
+
+  /** Notes a version that the table has reached, though perhaps no round has yet. */
+  synchronized void reached(long version) {
+    reachedVersion = Math.max(reachedVersion, version);
+  }
+
+  /** The reply to a follower at {@code known}, or empty if it must be served some other way. */
+  CompletableFuture<Optional<WatchMapReply>> next(long known, Duration wait) {
+    var follower = new Follower(known, new CompletableFuture<>());
+    synchronized (this) {
+      askedNanos = environment.nanos();
+      long newest = recent.newestVersion();
+      if (ended || known < recent.oldestVersion() || known > Math.max(newest, reachedVersion)) {
+        return completedFuture(Optional.empty());
+      }
+      if (known < newest) {
+        return completedFuture(Optional.of(tell(recent.after(known))));
+      }
+      if (waiting.size() >= MOST_WAITING) {
+        throw Status.RESOURCE_EXHAUSTED
+            .withDescription(MOST_WAITING + " clients follow '" + name + "' already")
+            .asRuntimeException();
+      }
+      waiting.add(follower);
+    }
+    Environment.Alarm alarm = environment.after(wait, () -> tellNothing(follower));
+    Callers.whenGone(() -> tellNothing(follower));
+    return follower.reply().whenComplete((_, _) -> alarm.cancel());
+  }
+
+  /** Blocks until the feed has ended. Those who wait then are sent away with an empty result. */
+  void run(Engine<ClusterState, ClusterChange, Effect> engine) {
+    try {
+      while (isWanted()) {
+        Optional<ChangedShards> changes = awaitChanges(engine);
+        if (changes.isEmpty()) {
+          return;
+        }
+        publish(changes.get().pack());
+        environment.sleep(pace.rest());
+      }
+    } catch (ExecutionException _) {
+      // The term is over or the core is overloaded, as each follower will be told when it asks.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      end().forEach(follower -> follower.reply().complete(Optional.empty()));
+    }
+  }
+
+  /** Empty once the table has gone. */
+  private Optional<ChangedShards> awaitChanges(Engine<ClusterState, ClusterChange, Effect> engine)
+      throws InterruptedException, ExecutionException {
+    long since = newestVersion();
+    return engine
+        .watch(
+            name,
+            KEPT_UNASKED,
+            view -> tableIn(view.state()).map(it -> it.mapVersion() != since).orElse(true),
+            view -> tableIn(view.state()).map(it -> new ChangedShards(view.state(), it, since)))
+        .get();
+  }
+
+  private Optional<TableState> tableIn(ClusterState state) {
+    return ChangedShards.serving(state, name).filter(table -> table.id().value() == tableId);
+  }
+
+  private void publish(ShardMapDelta round) {
+    List<Follower> behind;
+    synchronized (this) {
+      if (round.version() == round.since()) {
+        return;
+      }
+      recent.add(round);
+      behind = waiting.stream().filter(follower -> follower.known() < round.version()).toList();
+      behind.forEach(waiting::remove);
+    }
+    behind.forEach(follower -> follower.reply().complete(Optional.of(tell(List.of(round)))));
+  }
+
+  private WatchMapReply tell(List<ShardMapDelta> rounds) {
+    WatchMapReply reply;
+    if (rounds.size() == 1) {
+      reply = shelf.begin(rounds.getFirst());
+    } else {
+      WatchMapReply.Builder joined = rounds.getLast().heading();
+      rounds.forEach(round -> joined.addAllPages(round.pages()));
+      reply = joined.build();
+    }
+    pace.sent(rounds.stream().mapToLong(ShardMapDelta::bytes).sum());
+    return reply;
+  }
+
+  private void tellNothing(Follower follower) {
+    synchronized (this) {
+      waiting.remove(follower);
+    }
+    var nothing = WatchMapReply.newBuilder().setVersion(follower.known()).build();
+    follower.reply().complete(Optional.of(nothing));
+  }
+
+  private synchronized long newestVersion() {
+    return recent.newestVersion();
+  }
+
+  private synchronized boolean isWanted() {
+    return !waiting.isEmpty() || environment.since(askedNanos).compareTo(KEPT_UNASKED) < 0;
+  }
+
+  private synchronized List<Follower> end() {
+    ended = true;
+    return List.copyOf(waiting);
+  }
+}

@@ -1,0 +1,99 @@
+package io.refloat.coordinator.shardmap;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.environment.Environment;
+import io.refloat.procedure.Engine;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers the followers of every table, for one term. One that is nearly up to date is served by
+ * the table's {@link ShardMapFeed}. A newcomer, or one that is far behind or comes from another
+ * coordinator, shares a read of the state, and joins the feed with its next call. For any thread.
+ */
+public final class ShardMapPublisher {
+  private final Engine<ClusterState, ClusterChange, Effect> engine;
+  private final Environment environment;
+  private final DeltaPageCache shelf;
+  private final SharedMapReads reads;
+  private final PublishInterval pace;
+
+  /** By the id of their table. Guarded by this. */
+  private final Map<Long, ShardMapFeed> feeds = new HashMap<>();
+
+  public ShardMapPublisher(
+      Engine<ClusterState, ClusterChange, Effect> engine, Environment environment) {
+    this.engine = engine;
+    this.environment = environment;
+    shelf = new DeltaPageCache(environment);
+    reads = new SharedMapReads(engine, environment, shelf);
+    pace = new PublishInterval(environment);
+  }
+
+  public CompletableFuture<WatchMapReply> answer(WatchMapRequest request, Duration wait) {
+    Optional<WatchMapReply> nextPage = shelf.resume(request.getFrom());
+    if (nextPage.isPresent()) {
+      return completedFuture(nextPage.get());
+    }
+    if (request.getKnownTableId() == 0 || request.getKnownVersion() <= 0) {
+      return wholeMap(request);
+    }
+    return feedFor(request)
+        .map(feed -> feed.next(request.getKnownVersion(), wait))
+        .orElseGet(() -> completedFuture(Optional.empty()))
+        .thenCompose(reply -> reply.isPresent() ? completedFuture(reply.get()) : catchUp(request));
+  }
+
+  private CompletableFuture<WatchMapReply> wholeMap(WatchMapRequest request) {
+    return reads.whole(request.getTable()).thenApply(shelf::begin);
+  }
+
+  private CompletableFuture<WatchMapReply> catchUp(WatchMapRequest request) {
+    return reads
+        .since(request.getTable(), request.getKnownTableId(), request.getKnownVersion())
+        .thenCompose(
+            news -> {
+              if (!news.isWhole()) {
+                feedFrom(news);
+              }
+              // A version that the table never had is from some other cluster.
+              return news.serves(request) ? completedFuture(shelf.begin(news)) : wholeMap(request);
+            });
+  }
+
+  private synchronized Optional<ShardMapFeed> feedFor(WatchMapRequest request) {
+    return Optional.ofNullable(feeds.get(request.getKnownTableId()))
+        .filter(feed -> feed.isOf(request.getTable()));
+  }
+
+  private synchronized void feedFrom(ShardMapDelta news) {
+    feeds.computeIfAbsent(news.schema().getId(), _ -> startFeed(news)).reached(news.version());
+  }
+
+  private ShardMapFeed startFeed(ShardMapDelta first) {
+    var feed = new ShardMapFeed(first, environment, shelf, pace);
+    environment.start(
+        "feed-map",
+        () -> {
+          try {
+            feed.run(engine);
+          } finally {
+            forget(first.schema().getId());
+          }
+        });
+    return feed;
+  }
+
+  private synchronized void forget(long table) {
+    feeds.remove(table);
+  }
+}

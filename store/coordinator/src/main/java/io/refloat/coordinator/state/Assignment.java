@@ -1,0 +1,119 @@
+package io.refloat.coordinator.state;
+
+import java.time.Duration;
+
+/**
+ * Who owns a shard: a small state machine, of which these methods are all the transitions.
+ *
+ * <pre>
+ *   CLOSED ──► OPENING ──► OPEN ──► CLOSING ──► CLOSED       the server confirmed the close
+ *                 └────────────────────┘
+ *   OPENING, OPEN, CLOSING ──► RECOVERING ──► CLOSED         its log was fenced and handed on
+ * </pre>
+ *
+ * Only a closed shard can be opened, and no timeout leads to {@code CLOSED}. That is why a shard
+ * has at most one writer.
+ *
+ * @param server the owner or, while {@code CLOSED}, the last one
+ * @param changesRecorded how many flushes and compactions of this epoch have been recorded
+ * @param flushedThrough the files hold every edit of this epoch up to this counter
+ * @param formerLease how long after its fence a dead owner may have gone on answering reads; zero
+ *     once that time is known to be over
+ */
+public record Assignment(
+    Phase phase,
+    IncarnationId server,
+    AssignmentEpoch epoch,
+    long changesRecorded,
+    long flushedThrough,
+    Duration formerLease,
+    CrashCount crashes) {
+  static final Assignment NEW =
+      new Assignment(
+          Phase.CLOSED,
+          IncarnationId.NONE,
+          AssignmentEpoch.NONE,
+          0,
+          0,
+          Duration.ZERO,
+          CrashCount.NONE);
+
+  /** Where the machine stands. */
+  public enum Phase {
+    CLOSED,
+    OPENING,
+    OPEN,
+    CLOSING,
+    RECOVERING
+  }
+
+  /** Whether {@code server} is alive, and may have the shard open. */
+  public boolean hasLivingOwner() {
+    return phase != Phase.CLOSED && phase != Phase.RECOVERING;
+  }
+
+  /** How many servers have crashed while they opened it, since it last served. */
+  public int deathsWhileOpening() {
+    return crashes.whileOpening();
+  }
+
+  Assignment opening(IncarnationId owner, AssignmentEpoch next) {
+    require(phase == Phase.CLOSED, "be opened");
+    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease, crashes);
+  }
+
+  /** The server has waited out the former lease, or it would not have said that it serves. */
+  Assignment opened() {
+    require(phase == Phase.OPENING, "have opened");
+    return in(Phase.OPEN, Duration.ZERO, crashes.opened());
+  }
+
+  Assignment closing() {
+    require(phase == Phase.OPENING || phase == Phase.OPEN, "be closed");
+    return in(Phase.CLOSING, formerLease);
+  }
+
+  Assignment closed() {
+    require(phase == Phase.CLOSING, "have closed");
+    return in(Phase.CLOSED, formerLease);
+  }
+
+  Assignment orphaned(Duration lease) {
+    require(hasLivingOwner(), "lose its owner");
+    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease);
+  }
+
+  Assignment with(CrashCount count) {
+    return in(phase, formerLease, count);
+  }
+
+  Assignment recovered() {
+    require(phase == Phase.RECOVERING, "be recovered");
+    return in(Phase.CLOSED, formerLease);
+  }
+
+  Assignment leaseEnded() {
+    require(phase == Phase.CLOSED, "outwait a lease");
+    return in(phase, Duration.ZERO);
+  }
+
+  Assignment recorded(long flushedCounter) {
+    require(hasLivingOwner(), "change its files");
+    long flushed = Math.max(flushedThrough, flushedCounter);
+    return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, formerLease, crashes);
+  }
+
+  private Assignment in(Phase next, Duration lease) {
+    return in(next, lease, crashes);
+  }
+
+  private Assignment in(Phase next, Duration lease, CrashCount count) {
+    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease, count);
+  }
+
+  private void require(boolean allowed, String what) {
+    if (!allowed) {
+      throw new IllegalStateException("a shard that is " + phase + " cannot " + what);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.Address;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Everything that can happen to the cluster's state. New ids and epochs are not given here: they
+ * are taken from the state's counters when the change is applied, and so are the same in replay.
+ */
+public sealed interface ClusterChange {
+  /** Of a server's life, and of its recovery afterwards. */
+  sealed interface OfServer extends ClusterChange {}
+
+  /** Of a table as a whole. */
+  sealed interface OfTable extends ClusterChange {}
+
+  /** Of some shards. */
+  sealed interface OfShards extends ClusterChange {}
+
+  /** Of what operators have directed. */
+  sealed interface OfDirectives extends ClusterChange {}
+
+  record ServerJoined(String name, String rack, Address address, long token, Duration lease)
+      implements OfServer {}
+
+  /** It has created its log, and may be given shards. */
+  record ServerReady(IncarnationId server) implements OfServer {}
+
+  /** It has split more of its log ahead, and no longer needs the files that it has dropped. */
+  record ManifestRecorded(IncarnationId server, CheckpointRef.Place place, List<Long> dropped)
+      implements OfServer {}
+
+  /**
+   * Orphans all of its shards, and ends their epochs.
+   *
+   * @param crashed whether it is known to have crashed, which one of its shards may have caused
+   */
+  record ServerDied(IncarnationId server, String cause, long micros, boolean crashed)
+      implements OfServer {
+    public ServerDied(IncarnationId server, String cause, long micros) {
+      this(server, cause, micros, false);
+    }
+  }
+
+  /**
+   * The log has been fenced, and is left as it is: closes each orphan with a {@link
+   * UnflushedWalRef}.
+   *
+   * @param weights in proportion to each orphan's part of the log, as far as that is known
+   */
+  record LogBequeathed(IncarnationId server, List<Span> spans, List<Long> weights, long micros)
+      implements OfServer {}
+
+  /**
+   * An operator has given up what storage has lost of a dead server's log, or of its runs.
+   *
+   * @param left all that storage has of the log
+   * @param tailGivenUp whether that replaces the tail, which otherwise is still owed in full
+   * @param lostRuns the numbers of the files of runs that are given up
+   */
+  record LogSalvaged(
+      IncarnationId server,
+      long operation,
+      List<Span> left,
+      boolean tailGivenUp,
+      List<Long> lostRuns)
+      implements OfServer {}
+
+  /** Gives up a dead log from this entry on. Only earlier releases recorded it. */
+  record TailCut(IncarnationId server, long entry) implements OfServer {}
+
+  record RecoveryEnded(IncarnationId server, long micros) implements OfServer {}
+
+  /** Adds a table that clients cannot see yet, with shards that are to be opened. */
+  record TableAdded(String name, List<FamilyDescriptor> families, List<RowKey> splitKeys)
+      implements OfTable {}
+
+  record TablePublished(TableId table) implements OfTable {}
+
+  record TableAltered(TableId table, List<FamilyDescriptor> set, List<String> dropped)
+      implements OfTable {}
+
+  /** Every server that answers for the table had its latest schema by this time. */
+  record SchemaSpread(TableId table, long micros) implements OfTable {}
+
+  /** Hides a table from clients, and wants all of its shards discarded. */
+  record TableRetired(TableId table) implements OfTable {}
+
+  /** Forgets a table that is at rest, and lets go of its files. */
+  record TableRemoved(TableId table) implements OfTable {}
+
+  record ShardWanted(ShardId shard, TargetState goal) implements OfShards {}
+
+  /** Gives closed shards to a server, each with a new epoch. */
+  record ShardsAssigned(IncarnationId server, List<ShardId> shards) implements OfShards {}
+
+  record ShardsAdvanced(Advance advance, List<ShardId> shards) implements OfShards {}
+
+  /** Replaces a shard at rest by two, which refer to all of its contents. */
+  record ShardSplit(ShardId parent, RowKey key) implements OfShards {}
+
+  /** Replaces two neighbours at rest by one, which refers to the contents of both. */
+  record ShardsMerged(ShardId lower, ShardId upper) implements OfShards {}
+
+  /** The next flush or compaction of the shard's current epoch. */
+  record FilesChanged(
+      ShardId shard,
+      List<SortedFileRef> added,
+      List<SortedFileRef> removed,
+      long flushedThrough,
+      boolean inheritanceFlushed)
+      implements OfShards {}
+
+  record AutomationSwitched(Automation automation, boolean on) implements OfDirectives {}
+
+  /** Keeps shards off a server, and notes those that it has. */
+  record DrainBegun(String server, long operation) implements OfDirectives {}
+
+  /** Lets the server have shards again, and wants those back that it had. */
+  record DrainReversed(String server) implements OfDirectives {}
+
+  record DrainEnded(String server) implements OfDirectives {}
+
+  /** Storage has moved the copies of a file that the shard has. */
+  record FileMoved(ShardId shard, String path, Locator locator) implements OfShards {}
+
+  /** An operator has given up these files. The shard's next owner replaces them by what is left. */
+  record FilesGivenUp(ShardId shard, List<String> files) implements OfShards {}
+
+  /** Only earlier releases gave up files, and the bequests of some servers, whole. */
+  record ContentsLost(ShardId shard, List<String> files, List<IncarnationId> servers)
+      implements OfShards {}
+
+  /** Files that no record names, and that nobody can report any more. */
+  record GarbageFound(List<String> paths) implements ClusterChange {}
+
+  record GarbageDeleted(List<String> paths) implements ClusterChange {}
+
+  record TimeRecorded(TimeRecord time) implements ClusterChange {}
+
+  /** The steps of an assignment that need no further data. */
+  enum Advance {
+    OPENED,
+    FLUSHED,
+    CLOSING,
+    CLOSED,
+    LEASE_ENDED,
+    /** It has served for so long that it is not held to have crashed its earlier servers. */
+    CLEARED
+  }
+}

@@ -1,0 +1,325 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.procedure.Waker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+
+/**
+ * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
+ * change and not on the size of the cluster. It belongs to one thread; others get an {@link
+ * ClusterImage}.
+ */
+public final class ClusterState {
+  private final Map<TableId, TableState> tables = new HashMap<>();
+  private final Map<String, TableState> tablesByName = new TreeMap<>();
+  private final Map<ShardId, ShardState> shards = new HashMap<>();
+  private final Map<IncarnationId, Set<ShardId>> shardsByServer = new HashMap<>();
+  private final Set<ShardId> quarantined = new TreeSet<>();
+  private final ServerRegistry servers = new ServerRegistry();
+  private final FileRefCounts files = new FileRefCounts();
+  private final CheckpointRefs manifests = new CheckpointRefs(files);
+  private final Map<IncarnationId, FencedWalState> deadLogs = new TreeMap<>();
+
+  private OperatorSettings directives = OperatorSettings.NONE;
+  private TimeRecord time = TimeRecord.NONE;
+  private long lastTable;
+  private long lastShard;
+  private long lastEpoch;
+  private long lastIncarnation;
+  private Waker waker = _ -> {};
+  private Waker observer = _ -> {};
+
+  /** The state of a new cluster. */
+  public ClusterState() {}
+
+  /** The state that {@code image} was taken of. */
+  public ClusterState(ClusterImage image) {
+    lastTable = image.counters().table();
+    lastShard = image.counters().shard();
+    lastEpoch = image.counters().epoch();
+    lastIncarnation = image.counters().incarnation();
+    directives = image.directives();
+    time = image.time();
+    image.recoveries().forEach(servers::put);
+    image.servers().forEach(servers::put);
+    image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
+    image.tables().forEach(head -> add(new TableState(head)));
+    image.shards().forEach(this::index);
+    image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
+    image.manifests().forEach(manifests::put);
+    image.sharedFiles().forEach(files::add);
+    image.garbage().forEach(files::condemn);
+    countStoredBytes(image);
+  }
+
+  private void countStoredBytes(ClusterImage image) {
+    var sharedSeen = new HashSet<String>();
+    for (ShardState shard : image.shards()) {
+      FileTotals totals = table(shard.table()).files();
+      for (SortedFileRef file : shard.contents().files()) {
+        if (files.references(file.path()) == 1 || sharedSeen.add(file.path())) {
+          totals.addBytes(file.bytes());
+        }
+      }
+    }
+  }
+
+  /**
+   * Applies a change, and wakes the {@link ShardId} of each shard that it touches, the {@link
+   * IncarnationId} of each server, and the name of each table whose map or schema it touches.
+   */
+  public void apply(ClusterChange change, Waker touched) {
+    waker = touched;
+    switch (change) {
+      case ClusterChange.OfServer ofServer -> new ServerChanges(this).apply(ofServer);
+      case ClusterChange.OfTable ofTable -> new TableChanges(this).apply(ofTable);
+      case ClusterChange.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
+      case ClusterChange.OfDirectives ofDirectives ->
+          new OperatorSettingChanges(this).apply(ofDirectives);
+      case ClusterChange.TimeRecorded recorded -> time = recorded.time();
+      case ClusterChange.GarbageFound found -> found.paths().forEach(files::condemn);
+      case ClusterChange.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
+    }
+  }
+
+  /** Tells {@code next} of the same keys. It may take note, but not look at the state just then. */
+  public void observe(Waker next) {
+    observer = next;
+  }
+
+  /** Copies one reference for each shard, and none of their files. */
+  public ClusterImage image() {
+    return new ClusterImage(
+        counters(),
+        time,
+        servers.all(),
+        servers.recoveries(),
+        tables().stream().map(TableState::head).toList(),
+        new ArrayList<>(shards.values()),
+        new HashMap<>(files.shared()),
+        List.copyOf(files.garbage()),
+        manifests.all(),
+        List.copyOf(deadLogs.values()),
+        directives);
+  }
+
+  public IdCounters counters() {
+    return new IdCounters(lastTable, lastShard, lastEpoch, lastIncarnation);
+  }
+
+  public TimeRecord time() {
+    return time;
+  }
+
+  public ServerRegistry servers() {
+    return servers;
+  }
+
+  public OperatorSettings directives() {
+    return directives;
+  }
+
+  public CheckpointRefs manifests() {
+    return manifests;
+  }
+
+  public FileRefCounts files() {
+    return files;
+  }
+
+  /** The log of a dead server, while some shard has a {@link UnflushedWalRef} in it. */
+  public Optional<FencedWalState> deadLog(IncarnationId server) {
+    return Optional.ofNullable(deadLogs.get(server));
+  }
+
+  /** In order of name, with those being created or dropped. */
+  public Collection<TableState> tables() {
+    return Collections.unmodifiableCollection(tablesByName.values());
+  }
+
+  /** The table of that name, at whatever stage. */
+  public Optional<TableState> tableNamed(String name) {
+    return Optional.ofNullable(tablesByName.get(name));
+  }
+
+  public TableState table(TableId id) {
+    return requireNonNull(tables.get(id), "unknown table");
+  }
+
+  public Collection<ShardState> shards() {
+    return Collections.unmodifiableCollection(shards.values());
+  }
+
+  public Optional<ShardState> findShard(ShardId id) {
+    return Optional.ofNullable(shards.get(id));
+  }
+
+  public ShardState shard(ShardId id) {
+    return requireNonNull(shards.get(id), "unknown shard");
+  }
+
+  /** The size of a shard's files. One that shards share is divided evenly among them. */
+  public long storedBytesOf(ShardState shard) {
+    long bytes = 0;
+    for (SortedFileRef file : shard.contents().files()) {
+      bytes += file.bytes() / files.references(file.path());
+    }
+    return bytes;
+  }
+
+  /** The shards that a server has or may have open, or that wait for its log to be fenced. */
+  public Set<ShardId> shardsOn(IncarnationId server) {
+    return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
+  }
+
+  /** The shards that are {@linkplain ShardState#isQuarantined quarantined}, in order of id. */
+  public Set<ShardId> quarantined() {
+    return Collections.unmodifiableSet(quarantined);
+  }
+
+  TableId nextTableId() {
+    return new TableId(++lastTable);
+  }
+
+  ShardId nextShardId() {
+    return new ShardId(++lastShard);
+  }
+
+  AssignmentEpoch nextEpoch() {
+    return new AssignmentEpoch(++lastEpoch);
+  }
+
+  IncarnationId nextIncarnation() {
+    return new IncarnationId(++lastIncarnation);
+  }
+
+  void set(OperatorSettings next) {
+    directives = next;
+  }
+
+  void touched(Object key) {
+    waker.wake(key);
+    observer.wake(key);
+  }
+
+  void add(TableState table) {
+    tables.put(table.id(), table);
+    tablesByName.put(table.name(), table);
+  }
+
+  void remove(TableState table) {
+    tables.remove(table.id());
+    tablesByName.remove(table.name());
+  }
+
+  void add(ShardState shard) {
+    TableState table = table(shard.table());
+    index(shard.atVersion(table.nextMapVersion()));
+    table.markNewest(shard.id());
+    touched(shard.id());
+    touched(table.name());
+  }
+
+  /** Replaces the shard of the same id. */
+  void update(ShardState shard) {
+    ShardState before = shard(shard.id());
+    TableState table = table(shard.table());
+    ShardState after =
+        shard.phase() == before.phase() ? shard : shard.atVersion(table.nextMapVersion());
+    shards.put(after.id(), after);
+    table.replace(before, after);
+    if (after.isQuarantined()) {
+      quarantined.add(after.id());
+    } else if (before.isQuarantined()) {
+      quarantined.remove(after.id());
+    }
+    if (before.phase() == Phase.CLOSED) {
+      indexByServer(after);
+    } else if (after.phase() == Phase.CLOSED) {
+      Set<ShardId> hosted = requireNonNull(shardsByServer.get(before.server()));
+      hosted.remove(before.id());
+      if (hosted.isEmpty()) {
+        shardsByServer.remove(before.server());
+      }
+    }
+    touched(after.id());
+    if (after.phase() != before.phase() || after.isAtRest()) {
+      touched(table.name());
+    }
+  }
+
+  /** Forgets a shard that is at rest, and lets go of its files. */
+  void remove(ShardState shard) {
+    shards.remove(shard.id());
+    table(shard.table()).remove(shard);
+    shard.contents().files().forEach(file -> release(shard, file));
+    shard.contents().unflushedPaths().forEach(files::release);
+    forgetUnneededLogsOf(shard.contents());
+    touched(shard.id());
+  }
+
+  void release(ShardState holder, SortedFileRef file) {
+    if (files.release(file.path())) {
+      table(holder.table()).files().addBytes(-file.bytes());
+    }
+  }
+
+  /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */
+  void keep(FencedWalState log, int bequests) {
+    deadLogs.put(log.server(), log);
+    files.add(log.path(), bequests);
+    if (bequests == 0) {
+      files.condemn(log.path());
+      forgetDeadLog(log.server());
+    }
+  }
+
+  void changeDeadLog(IncarnationId server, UnaryOperator<FencedWalState> change) {
+    deadLogs.computeIfPresent(server, (_, log) -> change.apply(log));
+    touched(server);
+  }
+
+  /** Forgets each dead log to which {@code released} held the last reference. */
+  void forgetUnneededLogsOf(ShardContents released) {
+    for (UnflushedWalRef bequest : released.bequests()) {
+      if (deadLogs.containsKey(bequest.server()) && files.garbage().contains(bequest.log())) {
+        forgetDeadLog(bequest.server());
+      }
+    }
+  }
+
+  private void forgetDeadLog(IncarnationId server) {
+    deadLogs.remove(server);
+    manifests.release(server);
+    touched(server);
+  }
+
+  private void index(ShardState shard) {
+    shards.put(shard.id(), shard);
+    table(shard.table()).add(shard);
+    if (shard.isQuarantined()) {
+      quarantined.add(shard.id());
+    }
+    indexByServer(shard);
+  }
+
+  private void indexByServer(ShardState shard) {
+    if (shard.phase() != Phase.CLOSED) {
+      shardsByServer.computeIfAbsent(shard.server(), _ -> new LinkedHashSet<>()).add(shard.id());
+    }
+  }
+}

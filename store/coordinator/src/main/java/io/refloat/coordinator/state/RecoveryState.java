@@ -1,0 +1,56 @@
+package io.refloat.coordinator.state;
+
+import java.util.List;
+
+/**
+ * How far the recovery of a dead server has come.
+ *
+ * @param orphans the shards that it had when it was declared dead
+ */
+public record RecoveryState(
+    IncarnationId incarnation,
+    String server,
+    String cause,
+    List<ShardId> orphans,
+    long logBytes,
+    Stage stage,
+    Times times) {
+  public RecoveryState {
+    orphans = List.copyOf(orphans);
+  }
+
+  /** A recovery only ever goes down this list. */
+  public enum Stage {
+    FENCING,
+    REOPENING,
+    ENDED
+  }
+
+  /**
+   * When each stage was reached, in microseconds of the wall clock, or 0. No answer depends on
+   * them.
+   */
+  public record Times(long detected, long fenced, long opened) {}
+
+  /** Whether the dead server's log holds edits that no shard refers to yet. */
+  public boolean needsLog() {
+    return stage == Stage.FENCING;
+  }
+
+  static RecoveryState begun(ServerState dead, String cause, List<ShardId> orphans, long micros) {
+    var times = new Times(micros, 0, 0);
+    return new RecoveryState(
+        dead.incarnation(), dead.name(), cause, orphans, 0, Stage.FENCING, times);
+  }
+
+  RecoveryState bequeathed(long tailBytes, long micros) {
+    var reached = new Times(times.detected, micros, 0);
+    return new RecoveryState(
+        incarnation, server, cause, orphans, tailBytes, Stage.REOPENING, reached);
+  }
+
+  RecoveryState ended(long micros) {
+    var reached = new Times(times.detected, times.fenced, micros);
+    return new RecoveryState(incarnation, server, cause, orphans, logBytes, Stage.ENDED, reached);
+  }
+}

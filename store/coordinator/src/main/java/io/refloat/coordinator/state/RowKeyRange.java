@@ -1,0 +1,33 @@
+package io.refloat.coordinator.state;
+
+import java.util.Optional;
+
+/** Row keys from {@code start} up to but not including {@code end}. */
+public record RowKeyRange(RowKey start, RowKey end) {
+  public static final RowKeyRange ALL = new RowKeyRange(RowKey.UNBOUNDED, RowKey.UNBOUNDED);
+
+  /** Whether every key of {@code other} is in here. */
+  public boolean encloses(RowKeyRange other) {
+    return (start.isUnbounded() || start.compareTo(other.start) <= 0)
+        && (end.isUnbounded() || (!other.end.isUnbounded() && other.end.compareTo(end) <= 0));
+  }
+
+  /** The keys in both. This is {@code bounds} itself where it can be, which saves memory. */
+  public Optional<RowKeyRange> clippedTo(RowKeyRange bounds) {
+    if (encloses(bounds)) {
+      return Optional.of(bounds);
+    }
+    RowKey from = start.compareTo(bounds.start) > 0 ? start : bounds.start;
+    boolean endsFirst =
+        bounds.end.isUnbounded() || (!end.isUnbounded() && end.compareTo(bounds.end) < 0);
+    RowKey to = endsFirst ? end : bounds.end;
+    return to.isUnbounded() || from.compareTo(to) < 0
+        ? Optional.of(new RowKeyRange(from, to))
+        : Optional.empty();
+  }
+
+  @Override
+  public String toString() {
+    return "[" + start + ", " + end + ")";
+  }
+}

@@ -1,0 +1,41 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.Address;
+import java.time.Duration;
+
+/**
+ * One incarnation of a storage server.
+ *
+ * @param joinToken tells a repeated request to join from a new one
+ * @param lease how long it answers reads after an append that succeeded
+ */
+public record ServerState(
+    IncarnationId incarnation,
+    String name,
+    String rack,
+    Address address,
+    long joinToken,
+    Duration lease,
+    Stage stage) {
+
+  /** A server only ever goes down this list. */
+  public enum Stage {
+    /** It may not have created its log or been told the time yet, and so gets no shards. */
+    JOINING,
+    LIVE,
+    DEAD
+  }
+
+  public boolean isDead() {
+    return stage == Stage.DEAD;
+  }
+
+  ServerState in(Stage next) {
+    return new ServerState(incarnation, name, rack, address, joinToken, lease, next);
+  }
+
+  @Override
+  public String toString() {
+    return name + " (" + incarnation + ")";
+  }
+}

@@ -1,0 +1,156 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.ClusterChange.FilesChanged;
+import io.refloat.coordinator.state.ClusterChange.ShardSplit;
+import io.refloat.coordinator.state.ClusterChange.ShardWanted;
+import io.refloat.coordinator.state.ClusterChange.ShardsAdvanced;
+import io.refloat.coordinator.state.ClusterChange.ShardsAssigned;
+import io.refloat.coordinator.state.ClusterChange.ShardsMerged;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What the changes of single shards do to the state. */
+record ShardChanges(ClusterState state) {
+  void apply(ClusterChange.OfShards change) {
+    switch (change) {
+      case ShardWanted(var id, var goal) -> state.update(state.shard(id).with(goal));
+      case ShardsAssigned(var server, var ids) -> assign(server, ids);
+      case ShardsAdvanced(var advance, var ids) ->
+          ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
+      case ShardSplit(var parent, var key) -> split(atRest(parent), key);
+      case ShardsMerged(var lower, var upper) -> merge(atRest(lower), atRest(upper));
+      case ClusterChange.FileMoved(var id, var path, var locator) -> {
+        ShardState shard = state.shard(id);
+        state.update(shard.with(shard.contents().withLocator(path, locator)));
+      }
+      case ClusterChange.FilesGivenUp(var id, var paths) -> {
+        ShardState shard = state.shard(id);
+        var latest = new AssignmentEpoch(state.counters().epoch());
+        state.update(shard.with(shard.contents().givingUp(paths, latest)));
+      }
+      case ClusterChange.ContentsLost lost -> giveUp(state.shard(lost.shard()), lost);
+      case FilesChanged changed -> changeFiles(state.shard(changed.shard()), changed);
+    }
+  }
+
+  private void assign(IncarnationId server, List<ShardId> ids) {
+    if (state.servers().get(server).stage() != ServerState.Stage.LIVE) {
+      throw new IllegalStateException("only a live server can be given shards");
+    }
+    for (ShardId id : ids) {
+      ShardState shard = state.shard(id);
+      TargetState goal =
+          shard.goal() instanceof TargetState.OpenOn ? new TargetState.Open() : shard.goal();
+      state.update(shard.with(shard.assignment().opening(server, state.nextEpoch())).with(goal));
+    }
+  }
+
+  private static ShardState advanced(ShardState shard, Advance advance) {
+    return switch (advance) {
+      case OPENED -> shard.with(shard.assignment().opened());
+      case FLUSHED ->
+          shard.with(
+              shard.goal() instanceof TargetState.Maintain(long request, _)
+                  ? new TargetState.Maintained(request)
+                  : new TargetState.Flushed(((TargetState.Flush) shard.goal()).request()));
+      case CLOSING -> shard.with(shard.assignment().closing());
+      case CLOSED -> shard.with(shard.assignment().closed());
+      case CLEARED -> shard.with(shard.assignment().with(CrashCount.NONE));
+      case LEASE_ENDED -> shard.with(shard.assignment().leaseEnded());
+    };
+  }
+
+  private void split(ShardState parent, RowKey key) {
+    var lower = new RowKeyRange(parent.range().start(), key);
+    var upper = new RowKeyRange(key, parent.range().end());
+    replace(
+        List.of(parent),
+        List.of(
+            childOf(parent, lower, parent.contents().clippedTo(lower)),
+            childOf(parent, upper, parent.contents().clippedTo(upper))));
+  }
+
+  private void merge(ShardState lower, ShardState upper) {
+    var range = new RowKeyRange(lower.range().start(), upper.range().end());
+    ShardContents contents = lower.contents().followedBy(upper.contents());
+    replace(List.of(lower, upper), List.of(childOf(lower, range, contents)));
+  }
+
+  /** A child opens where its parent was, since that server has the files' blocks in its cache. */
+  private ShardState childOf(ShardState parent, RowKeyRange range, ShardContents contents) {
+    var goal = new TargetState.OpenOn(parent.server());
+    return ShardState.closed(state.nextShardId(), parent.table(), range, contents, goal);
+  }
+
+  /** The children take their references first, so that no inherited file is ever without one. */
+  private void replace(List<ShardState> parents, List<ShardState> children) {
+    children.forEach(child -> child.contents().paths().forEach(state.files()::share));
+    parents.forEach(state::remove);
+    children.forEach(state::add);
+  }
+
+  private void changeFiles(ShardState shard, FilesChanged changed) {
+    Assignment assignment = shard.assignment().recorded(changed.flushedThrough());
+    List<SortedFileRef> files = release(shard, changed.removed());
+    for (SortedFileRef file : changed.added()) {
+      files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
+      state.table(shard.table()).files().addBytes(file.bytes());
+    }
+    ShardContents kept = shard.contents();
+    if (changed.inheritanceFlushed()) {
+      kept.unflushedPaths().forEach(state.files()::release);
+      state.forgetUnneededLogsOf(kept);
+      kept = kept.withoutBequests();
+    }
+    state.update(shard.with(kept.withFiles(files)).with(assignment));
+  }
+
+  /**
+   * Returns the files that stay. A flush removes none, and then none need be fetched from memory.
+   */
+  private List<SortedFileRef> release(ShardState shard, List<SortedFileRef> removed) {
+    List<SortedFileRef> files = shard.contents().files();
+    if (removed.isEmpty()) {
+      return new ArrayList<>(files);
+    }
+    var kept = new ArrayList<SortedFileRef>();
+    for (SortedFileRef file : files) {
+      if (isAmong(file, removed)) {
+        state.release(shard, file);
+      } else {
+        kept.add(file);
+      }
+    }
+    return kept;
+  }
+
+  private static boolean isAmong(SortedFileRef file, List<SortedFileRef> removed) {
+    for (SortedFileRef other : removed) {
+      if (other.path().equals(file.path()) && other.range().encloses(file.range())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void giveUp(ShardState shard, ClusterChange.ContentsLost lost) {
+    ShardContents before = shard.contents();
+    ShardContents after =
+        before.without(lost.files(), lost.servers(), new AssignmentEpoch(state.counters().epoch()));
+    Set<String> kept = after.paths().collect(Collectors.toSet());
+    before.paths().filter(path -> !kept.contains(path)).forEach(state.files()::release);
+    state.forgetUnneededLogsOf(before);
+    state.update(shard.with(after));
+  }
+
+  private ShardState atRest(ShardId id) {
+    ShardState shard = state.shard(id);
+    if (!shard.isAtRest()) {
+      throw new IllegalStateException(id + " cannot be replaced while a server may answer for it");
+    }
+    return shard;
+  }
+}

@@ -1,0 +1,140 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.storage.Locator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * All of a shard's data, apart from what its current owner has logged and not flushed.
+ *
+ * @param bequests in any order
+ * @param filesLostThrough the latest epoch of which an operator may have given up flushed edits
+ */
+public record ShardContents(
+    List<SortedFileRef> files, List<UnflushedWalRef> bequests, AssignmentEpoch filesLostThrough) {
+  public static final ShardContents EMPTY = new ShardContents(List.of(), List.of());
+
+  /** However short the tail, an heir must open runs, and meet a backlog with nothing cached. */
+  private static final long BYTES_PER_BEQUEST = 1 << 20;
+
+  public ShardContents {
+    files = List.copyOf(files);
+    bequests = List.copyOf(bequests);
+  }
+
+  /** Of a shard that has lost nothing. */
+  public ShardContents(List<SortedFileRef> files, List<UnflushedWalRef> bequests) {
+    this(files, bequests, AssignmentEpoch.NONE);
+  }
+
+  /** Roughly the work of opening the shard, as so many bytes of log to replay. */
+  public long bytesToReplay() {
+    long bytes = 0;
+    for (UnflushedWalRef bequest : bequests) {
+      bytes += BYTES_PER_BEQUEST + bequest.bytes();
+    }
+    return bytes;
+  }
+
+  /** The path of every reference, so a path may come more than once. */
+  public Stream<String> paths() {
+    return Stream.concat(files.stream().map(SortedFileRef::path), unflushedPaths());
+  }
+
+  /** The paths of the references that the next flush makes needless. */
+  Stream<String> unflushedPaths() {
+    return bequests.stream().map(UnflushedWalRef::log);
+  }
+
+  ShardContents withFiles(List<SortedFileRef> others) {
+    return new ShardContents(others, bequests, filesLostThrough);
+  }
+
+  ShardContents withoutBequests() {
+    return new ShardContents(files, List.of(), filesLostThrough);
+  }
+
+  /**
+   * Less some files, which hold no edit after the epoch {@code latest}, and some servers' bequests.
+   */
+  ShardContents without(List<String> paths, List<IncarnationId> servers, AssignmentEpoch latest) {
+    return new ShardContents(
+        files.stream().filter(file -> !paths.contains(file.path())).toList(),
+        bequests.stream().filter(bequest -> !servers.contains(bequest.server())).toList(),
+        paths.isEmpty() ? filesLostThrough : latest);
+  }
+
+  /** With some files marked, which hold no edit after the epoch {@code latest}. */
+  ShardContents givingUp(List<String> paths, AssignmentEpoch latest) {
+    return new ShardContents(
+        files.stream().map(it -> paths.contains(it.path()) ? it.asGivenUp() : it).toList(),
+        bequests,
+        paths.isEmpty() ? filesLostThrough : latest);
+  }
+
+  public boolean hasGivenUpFiles() {
+    return files.stream().anyMatch(SortedFileRef::givenUp);
+  }
+
+  ShardContents withLocator(String path, Locator locator) {
+    return withFiles(
+        files.stream().map(it -> it.path().equals(path) ? it.withLocator(locator) : it).toList());
+  }
+
+  ShardContents with(UnflushedWalRef latest) {
+    return new ShardContents(
+        files, Stream.concat(bequests.stream(), Stream.of(latest)).toList(), filesLostThrough);
+  }
+
+  /** What the child of a split inherits. */
+  ShardContents clippedTo(RowKeyRange child) {
+    return new ShardContents(
+        files.stream()
+            .flatMap(file -> file.range().clippedTo(child).map(file::withRange).stream())
+            .toList(),
+        bequests.stream()
+            .flatMap(it -> it.range().clippedTo(child).map(it::withRange).stream())
+            .toList(),
+        filesLostThrough);
+  }
+
+  /**
+   * What the child of a merge inherits. Two parts of a file or a bequest that meet become one
+   * again, so that splitting and merging by turns does not multiply references.
+   */
+  ShardContents followedBy(ShardContents upper) {
+    var joined = new ArrayList<>(files);
+    upper.files.forEach(file -> join(joined, file));
+    var bequeathed = new ArrayList<>(bequests);
+    upper.bequests.forEach(bequest -> join(bequeathed, bequest));
+    return new ShardContents(
+        joined,
+        bequeathed,
+        new AssignmentEpoch(Math.max(filesLostThrough.value(), upper.filesLostThrough.value())));
+  }
+
+  private static void join(List<SortedFileRef> files, SortedFileRef upper) {
+    for (int i = 0; i < files.size(); i++) {
+      SortedFileRef lower = files.get(i);
+      if (lower.path().equals(upper.path()) && lower.range().end().equals(upper.range().start())) {
+        files.set(i, lower.withRange(new RowKeyRange(lower.range().start(), upper.range().end())));
+        return;
+      }
+    }
+    files.add(upper);
+  }
+
+  private static void join(List<UnflushedWalRef> bequests, UnflushedWalRef upper) {
+    for (int i = 0; i < bequests.size(); i++) {
+      UnflushedWalRef lower = bequests.get(i);
+      if (lower.epoch().equals(upper.epoch())
+          && lower.range().end().equals(upper.range().start())) {
+        bequests.set(
+            i, lower.withRange(new RowKeyRange(lower.range().start(), upper.range().end())));
+        return;
+      }
+    }
+    bequests.add(upper);
+  }
+}

@@ -1,0 +1,81 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+
+/**
+ * A shard at one moment. Being immutable, it can be handed to another thread without copying.
+ *
+ * @param version that of its table's map when its place in the map last changed
+ */
+public record ShardState(
+    ShardId id,
+    TableId table,
+    RowKeyRange range,
+    ShardContents contents,
+    Assignment assignment,
+    TargetState goal,
+    long version) {
+
+  /** An open takes a moment, so even two deaths within one are rare. But racks do fail in turn. */
+  public static final int DEATHS_FOR_QUARANTINE = 3;
+
+  static ShardState closed(
+      ShardId id, TableId table, RowKeyRange range, ShardContents contents, TargetState goal) {
+    return new ShardState(id, table, range, contents, Assignment.NEW, goal, 0);
+  }
+
+  public Phase phase() {
+    return assignment.phase();
+  }
+
+  /** The owner or, while closed, the last one. */
+  public IncarnationId server() {
+    return assignment.server();
+  }
+
+  public AssignmentEpoch epoch() {
+    return assignment.epoch();
+  }
+
+  /** Whether it serves, and nothing more is wanted of it. */
+  public boolean isSettled() {
+    return phase() == Phase.OPEN && goal instanceof TargetState.Open;
+  }
+
+  /** Whether it should serve, and does not. */
+  public boolean isMissed() {
+    return goal.isServing() && phase() != Phase.OPEN;
+  }
+
+  /** Whether it seems to kill its servers, and so must be kept apart from others. */
+  public boolean isQuarantined() {
+    CrashCount crashes = assignment.crashes();
+    return (crashes.blocksOpening() || crashes.singledOut()) && goal.isServing();
+  }
+
+  /** Whether a server has crashed under it, and it has yet to serve long enough to be cleared. */
+  public boolean isOnProbation() {
+    return assignment.crashes().inARow() > 0;
+  }
+
+  /** Whether its contents are complete and no server, even a dead one, still answers for it. */
+  public boolean isAtRest() {
+    return phase() == Phase.CLOSED && assignment.formerLease().isZero();
+  }
+
+  ShardState with(ShardContents other) {
+    return new ShardState(id, table, range, other, assignment, goal, version);
+  }
+
+  ShardState with(Assignment other) {
+    return new ShardState(id, table, range, contents, other, goal, version);
+  }
+
+  ShardState with(TargetState other) {
+    return new ShardState(id, table, range, contents, assignment, other, version);
+  }
+
+  ShardState atVersion(long other) {
+    return new ShardState(id, table, range, contents, assignment, goal, other);
+  }
+}

@@ -1,0 +1,84 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.coordinator.state.ClusterChange.SchemaSpread;
+import io.refloat.coordinator.state.ClusterChange.TableAdded;
+import io.refloat.coordinator.state.ClusterChange.TableAltered;
+import io.refloat.coordinator.state.ClusterChange.TablePublished;
+import io.refloat.coordinator.state.ClusterChange.TableRemoved;
+import io.refloat.coordinator.state.ClusterChange.TableRetired;
+import io.refloat.environment.ClusterInstant;
+import java.util.List;
+
+/** What the changes of a whole table do to the state. */
+record TableChanges(ClusterState state) {
+  void apply(ClusterChange.OfTable change) {
+    TableState changed =
+        switch (change) {
+          case TableAdded added -> add(added);
+          case TablePublished(var id) -> publish(state.table(id));
+          case TableAltered altered -> alter(state.table(altered.table()), altered);
+          case SchemaSpread(var id, var micros) ->
+              spread(state.table(id), new ClusterInstant(micros, state.time().steps()));
+          case TableRetired(var id) -> retire(state.table(id));
+          case TableRemoved(var id) -> remove(state.table(id));
+        };
+    state.touched(changed.name());
+  }
+
+  private TableState add(TableAdded added) {
+    TableDescriptor schema =
+        TableDescriptor.first(state.nextTableId(), added.name(), added.families());
+    int shards = added.splitKeys().size() + 1;
+    var table =
+        new TableState(
+            new TableState.Head(schema, schema.version(), TableState.Stage.CREATING, 0, shards));
+    state.add(table);
+    RowKey start = RowKey.UNBOUNDED;
+    for (RowKey end : added.splitKeys()) {
+      addShard(table, new RowKeyRange(start, end));
+      start = end;
+    }
+    addShard(table, new RowKeyRange(start, RowKey.UNBOUNDED));
+    return table;
+  }
+
+  private void addShard(TableState table, RowKeyRange range) {
+    state.add(
+        ShardState.closed(
+            state.nextShardId(), table.id(), range, ShardContents.EMPTY, new TargetState.Open()));
+  }
+
+  private static TableState publish(TableState table) {
+    table.enter(TableState.Stage.SERVING);
+    return table;
+  }
+
+  private static TableState alter(TableState table, TableAltered altered) {
+    table.alter(table.schema().altered(altered.set(), altered.dropped()));
+    return table;
+  }
+
+  private static TableState spread(TableState table, ClusterInstant by) {
+    table.spread();
+    TableDescriptor next = table.schema().spreadBy(by);
+    if (next.version() != table.schema().version()) {
+      table.alter(next);
+    }
+    return table;
+  }
+
+  private TableState retire(TableState table) {
+    table.enter(TableState.Stage.DROPPING);
+    table.shards().forEach(id -> state.update(state.shard(id).with(new TargetState.Discarded())));
+    return table;
+  }
+
+  private TableState remove(TableState table) {
+    if (!table.isAtRest()) {
+      throw new IllegalStateException("a table can be removed only when all of it is at rest");
+    }
+    List.copyOf(table.shards()).forEach(id -> state.remove(state.shard(id)));
+    state.remove(table);
+    return table;
+  }
+}

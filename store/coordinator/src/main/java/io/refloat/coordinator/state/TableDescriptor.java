@@ -1,0 +1,59 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.environment.ClusterInstant;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * A table's name and families.
+ *
+ * @param version rises with each alter
+ * @param lastFamilyId the highest that the table has ever used
+ */
+public record TableDescriptor(
+    TableId table, String name, long version, List<FamilyDescriptor> families, int lastFamilyId) {
+  public TableDescriptor {
+    families = List.copyOf(families);
+  }
+
+  static TableDescriptor first(TableId table, String name, List<FamilyDescriptor> families) {
+    return new TableDescriptor(table, name, 0, List.of(), 0).altered(families, List.of());
+  }
+
+  public boolean hasFamily(String family) {
+    return families.stream().anyMatch(each -> each.name().equals(family));
+  }
+
+  /** Whether a limit on age has been raised, and it is settled what that one kept. */
+  public boolean hasEndedLimitsOnAge() {
+    return families.stream()
+        .flatMap(family -> family.former().stream())
+        .anyMatch(limits -> limits.endedMicros() != 0);
+  }
+
+  /** The next version. A family that is {@code set} keeps its id if it has one. */
+  public TableDescriptor altered(List<FamilyDescriptor> set, List<String> dropped) {
+    var byName = new LinkedHashMap<String, FamilyDescriptor>();
+    families.forEach(family -> byName.put(family.name(), family));
+    dropped.forEach(byName::remove);
+    int lastId = lastFamilyId;
+    for (FamilyDescriptor family : set) {
+      FamilyDescriptor old = byName.get(family.name());
+      byName.put(family.name(), old == null ? family.withId(++lastId) : old.withLimitsOf(family));
+    }
+    return new TableDescriptor(table, name, version + 1, List.copyOf(byName.values()), lastId);
+  }
+
+  /**
+   * The schema once every server had this version by {@code moment}. If it raised a limit on age,
+   * nothing has expired by the old one since then, and a further version says so.
+   */
+  TableDescriptor spreadBy(ClusterInstant moment) {
+    if (families.stream().noneMatch(FamilyDescriptor::hasEndingLimits)) {
+      return this;
+    }
+    List<FamilyDescriptor> ended =
+        families.stream().map(it -> it.withLimitsEndedAt(moment)).toList();
+    return new TableDescriptor(table, name, version + 1, ended, lastFamilyId);
+  }
+}

@@ -1,0 +1,193 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A table, with the indexes that keep every question about its shards cheap. */
+public final class TableState {
+  /** Clients see a table only while it is {@code SERVING}. */
+  public enum Stage {
+    CREATING,
+    SERVING,
+    DROPPING
+  }
+
+  /**
+   * A table without its shards.
+   *
+   * @param spreadVersion the version of the schema that all of its servers are known to have
+   * @param firstShards how many shards it was created with
+   */
+  public record Head(
+      TableDescriptor schema, long spreadVersion, Stage stage, long mapVersion, int firstShards) {}
+
+  private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
+  private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
+  private final Map<IncarnationId, Integer> shardsByServer = new HashMap<>();
+  private final FileTotals files = new FileTotals();
+  private final int firstShards;
+  private TableDescriptor schema;
+  private long spreadVersion;
+  private Stage stage;
+  private long mapVersion;
+  private int openShards;
+  private int shardsAtRest;
+
+  TableState(Head head) {
+    schema = head.schema();
+    spreadVersion = head.spreadVersion();
+    stage = head.stage();
+    mapVersion = head.mapVersion();
+    firstShards = head.firstShards();
+  }
+
+  public TableId id() {
+    return schema.table();
+  }
+
+  public String name() {
+    return schema.name();
+  }
+
+  /** Whether every server that answers for the table has its latest schema. */
+  public boolean isSchemaSpread() {
+    return spreadVersion == schema.version();
+  }
+
+  public TableDescriptor schema() {
+    return schema;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** Rises with each change that a client should hear of, alike on every coordinator. */
+  public long mapVersion() {
+    return mapVersion;
+  }
+
+  /** In order of key. */
+  public Collection<ShardId> shards() {
+    return Collections.unmodifiableCollection(byStart.values());
+  }
+
+  /** The one whose place in the map changed last comes first. */
+  public Iterable<ShardId> shardsNewestFirst() {
+    return Collections.unmodifiableCollection(byVersion.reversed());
+  }
+
+  /** In order of key, from the one that holds {@code key}. */
+  public Collection<ShardId> shardsFrom(RowKey key) {
+    return Collections.unmodifiableCollection(byStart.tailMap(byStart.floorKey(key)).values());
+  }
+
+  public FileTotals files() {
+    return files;
+  }
+
+  public ShardId shardHolding(RowKey key) {
+    return requireNonNull(byStart.floorEntry(key)).getValue();
+  }
+
+  /** The shard that ends at {@code boundary}. */
+  public ShardId shardBelow(RowKey boundary) {
+    return requireNonNull(byStart.lowerEntry(boundary)).getValue();
+  }
+
+  /** How many shards it was created with. */
+  public int firstShards() {
+    return firstShards;
+  }
+
+  public int offlineShards() {
+    return byStart.size() - openShards;
+  }
+
+  /** Whether each shard either serves, or is closed with no server that may answer for it. */
+  public boolean isOpenOrAtRest() {
+    return openShards + shardsAtRest == byStart.size();
+  }
+
+  public boolean isAtRest() {
+    return shardsAtRest == byStart.size();
+  }
+
+  /** The servers that have, or may have, one of its shards open. */
+  public Set<IncarnationId> servers() {
+    return Collections.unmodifiableSet(shardsByServer.keySet());
+  }
+
+  public int shardsOn(IncarnationId server) {
+    return shardsByServer.getOrDefault(server, 0);
+  }
+
+  Head head() {
+    return new Head(schema, spreadVersion, stage, mapVersion, firstShards);
+  }
+
+  void spread() {
+    spreadVersion = schema.version();
+  }
+
+  void enter(Stage next) {
+    stage = next;
+    mapVersion++;
+  }
+
+  void alter(TableDescriptor next) {
+    schema = next;
+    mapVersion++;
+  }
+
+  long nextMapVersion() {
+    return ++mapVersion;
+  }
+
+  /** The caller goes on to {@link #markNewest}, for the shards in order of version. */
+  void add(ShardState shard) {
+    byStart.put(shard.range().start(), shard.id());
+    count(shard, 1);
+    files.count(shard, 1);
+  }
+
+  void markNewest(ShardId shard) {
+    byVersion.addLast(shard);
+  }
+
+  void replace(ShardState before, ShardState after) {
+    if (after.version() != before.version()) {
+      markNewest(after.id());
+    }
+    files.count(before, -1);
+    files.count(after, 1);
+    // A shard changes its server only with its phase, and most changes are just to its files.
+    if (after.phase() != before.phase() || after.isAtRest() != before.isAtRest()) {
+      count(before, -1);
+      count(after, 1);
+    }
+  }
+
+  void remove(ShardState shard) {
+    byStart.remove(shard.range().start());
+    byVersion.remove(shard.id());
+    count(shard, -1);
+    files.count(shard, -1);
+  }
+
+  private void count(ShardState shard, int change) {
+    openShards += shard.phase() == Phase.OPEN ? change : 0;
+    shardsAtRest += shard.isAtRest() ? change : 0;
+    if (shard.phase() != Phase.CLOSED) {
+      shardsByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+}

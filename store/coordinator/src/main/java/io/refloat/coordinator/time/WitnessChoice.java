@@ -1,0 +1,99 @@
+package io.refloat.coordinator.time;
+
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.protocol.TimeWire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Chooses the servers that confirm a server's time: those least likely to be stopped along with it.
+ * Each server begins at another place, so that all are asked about equally often.
+ */
+final class WitnessChoice {
+  private static final int IN_OTHER_RACKS = 4;
+  private static final int IN_ITS_RACK = 2;
+
+  private final TreeMap<String, List<ServerState>> racks = new TreeMap<>();
+  private final Map<ServerState, List<String>> choices = new HashMap<>();
+  private final List<ServerState> live;
+
+  WitnessChoice(List<ServerState> live) {
+    this.live = live;
+    live.forEach(it -> racks.computeIfAbsent(it.rack(), _ -> new ArrayList<>()).add(it));
+  }
+
+  /** This choice again, unless the servers have changed. */
+  WitnessChoice among(List<ServerState> present) {
+    return present.equals(live) ? this : new WitnessChoice(present);
+  }
+
+  /** Their addresses. None is on its own machine, which has one clock for all. */
+  List<String> of(ServerState server) {
+    return server.stage() == ServerState.Stage.LIVE
+        ? choices.computeIfAbsent(server, this::choose)
+        : choose(server);
+  }
+
+  /** For a server that has no witness, and so shares its machine with all the others. */
+  List<String> onTheMachineOf(ServerState server) {
+    return neighbours(server).stream()
+        .limit(IN_ITS_RACK)
+        .map(it -> it.address().toString())
+        .toList();
+  }
+
+  private List<String> choose(ServerState server) {
+    List<ServerState> chosen = inOtherRacks(server);
+    repeatedMachinesLast(neighbours(server)).stream()
+        .filter(it -> !it.address().host().equals(server.address().host()))
+        .limit(IN_ITS_RACK)
+        .forEach(chosen::add);
+    return repeatedMachinesLast(chosen).stream().map(it -> it.address().toString()).toList();
+  }
+
+  /** Two servers of one machine share a clock, and so outvote nobody. */
+  private static List<ServerState> repeatedMachinesLast(List<ServerState> servers) {
+    var machines = new HashSet<String>();
+    var firsts = new ArrayList<ServerState>();
+    var repeats = new ArrayList<ServerState>();
+    for (ServerState server : servers) {
+      boolean isNew = machines.add(TimeWire.machine(server.address().host(), server.rack()));
+      (isNew ? firsts : repeats).add(server);
+    }
+    firsts.addAll(repeats);
+    return firsts;
+  }
+
+  private List<ServerState> inOtherRacks(ServerState server) {
+    var others = new ArrayList<>(racks.tailMap(server.rack(), false).values());
+    others.addAll(racks.headMap(server.rack()).values());
+    int place = Math.max(ownRack(server).indexOf(server), 0);
+    var chosen = new ArrayList<ServerState>();
+    for (int turn = 0; turn < IN_OTHER_RACKS; turn++) {
+      for (List<ServerState> rack : others) {
+        if (turn < rack.size() && chosen.size() < IN_OTHER_RACKS) {
+          chosen.add(rack.get((place + turn) % rack.size()));
+        }
+      }
+    }
+    return chosen;
+  }
+
+  /** The others of its rack, from the next one on. */
+  private List<ServerState> neighbours(ServerState server) {
+    List<ServerState> rack = ownRack(server);
+    int place = rack.indexOf(server);
+    var others = new ArrayList<>(rack.subList(place + 1, rack.size()));
+    others.addAll(rack.subList(0, Math.max(place, 0)));
+    others.removeIf(it -> it.address().equals(server.address()));
+    return others;
+  }
+
+  private List<ServerState> ownRack(ServerState server) {
+    return racks.getOrDefault(server.rack(), List.of());
+  }
+}

@@ -1,0 +1,153 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.protocol.control.ShardCommand;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Splits, merges and moves take few shards offline at a time, and a stuck one starves no other. */
+class AdmissionTest {
+  private static final int SHARDS = 400;
+
+  /** A split has two children, and each server or the cluster may be one merge over its limit. */
+  @ParameterizedTest
+  @CsvSource({"2, 68", "12, 130"})
+  void aBurstOfOperationsKeepsFewShardsOffline(int servers, int mostOffline) {
+    SimulatedCluster.run(
+        1,
+        2,
+        servers,
+        cluster -> {
+          createWideTable(cluster);
+          long hold = cluster.submit(Ask.hold("wide").setDeadlineMillis(5_000));
+          for (int i = 0; i < SHARDS - 4; i += 4) {
+            cluster.submit(Ask.split("wide", key(i) + "m"));
+            cluster.submit(Ask.merge("wide", key(i + 1)));
+            cluster.submit(Ask.move("wide", key(i + 3), "s0"));
+          }
+          cluster.awaitEnd(hold);
+
+          var offline = new ArrayList<Integer>();
+          for (var status = cluster.status();
+              status.getRunningOperations() > 0;
+              status = cluster.status()) {
+            offline.add(status.getOfflineShards());
+            if (offline.size() == 3) {
+              cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+            }
+          }
+          assertThat(offline).hasSizeGreaterThan(3).allMatch(count -> count <= mostOffline);
+          assertThat(cluster.status().getShards()).isEqualTo(24 + SHARDS);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void aSplitWaitsWhileASlowClusterWorksOffARecoveryButNotForEver() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(200));
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.restartServer(0);
+          cluster.sleep(Duration.ofSeconds(2));
+
+          long split = cluster.submit(Ask.split("t", "bb"));
+          cluster.sleep(Duration.ofSeconds(20));
+          assertThat(cluster.operation(split).getEndedMicros()).isZero();
+          assertThat(cluster.status().getOfflineShards()).isZero();
+
+          assertThat(cluster.await("it ends", () -> cluster.operation(split).getEndedMicros() > 0))
+              .isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
+  @Test
+  void operationsWhoseFlushesNeverEndHoldUpOthersOnlyForSeconds() {
+    SimulatedCluster.run(
+        1,
+        1,
+        1,
+        cluster -> {
+          createWideTable(cluster);
+          long lastOfT = cluster.shardAt("x").getShardId();
+          cluster.world.stalling = it -> it.hasFlush() && it.getShardId() > lastOfT;
+          IntStream.range(0, 20).forEach(i -> cluster.submit(Ask.split("wide", key(i) + "m")));
+
+          long other = cluster.submit(Ask.split("t", "bb"));
+          assertThat(cluster.await("it ends", () -> cluster.operation(other).getEndedMicros() > 0))
+              .isLessThan(Duration.ofSeconds(6));
+          assertThat(cluster.status().getOfflineShards()).isZero();
+          cluster.world.stalling = _ -> false;
+        });
+  }
+
+  @Test
+  void aRecoveryDoesNotQueueBehindOperations() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          createWideTable(cluster);
+          cluster.world.stalling = ShardCommand::hasFlush;
+          IntStream.range(0, SHARDS).forEach(i -> cluster.submit(Ask.split("wide", key(i) + "m")));
+
+          cluster.servers.get(0).node.kill();
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(1));
+          cluster.world.stalling = _ -> false;
+        });
+  }
+
+  @Test
+  void aServerThatWorksOffItsClosesSlowlyIsNotEvictedForHowManyItWasGiven() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer owner = cluster.ownerOf("m");
+          List<ShardState> shards =
+              cluster.image().shards().stream()
+                  .filter(it -> it.server().value() == owner.standIn().incarnation)
+                  .toList();
+          var held = shards.stream().map(it -> it.id().value()).collect(Collectors.toSet());
+          cluster.world.stalling = it -> it.hasClose() && held.contains(it.getShardId());
+          for (ShardState shard : shards) {
+            String key = new String(shard.range().start().bytes(), StandardCharsets.UTF_8);
+            cluster.submit(Ask.split("t", key + "a"));
+            cluster.sleep(Duration.ofMillis(200));
+          }
+
+          for (ShardState shard : shards) {
+            cluster.sleep(Duration.ofSeconds(3));
+            held.remove(shard.id().value());
+          }
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  private static void createWideTable(SimulatedCluster cluster) throws InterruptedException {
+    var create = Ask.create("wide", "");
+    IntStream.range(1, SHARDS)
+        .forEach(i -> create.getCreateTableBuilder().addSplitKeys(ByteString.copyFromUtf8(key(i))));
+    cluster.complete(create);
+  }
+
+  private static String key(int shard) {
+    return "" + (char) ('a' + shard / 20) + (char) ('a' + shard % 20);
+  }
+}

@@ -1,0 +1,209 @@
+package io.refloat.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.gc.UnreferencedFiles;
+import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.Refusable;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterImage;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.Invariants;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.world.InstantWorld;
+import io.refloat.coordinator.world.StandIn;
+import io.refloat.coordinator.world.WorldStorage;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.Leader;
+import io.refloat.procedure.Procedure;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Transaction;
+import io.refloat.procedure.testing.Scenario;
+import io.refloat.protocol.Address;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.memory.MemoryStorage;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A trial of one procedure with the real {@link CoordinatorLeader}. The servers are s1, s2 and s3;
+ * and the table "t" has one shard on each, starting at "", "g" and "p", with writes that are not
+ * flushed.
+ */
+final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Effect> {
+  static final List<FamilyDescriptor> FAMILIES = List.of(FamilyDescriptor.wanted("f", 1, 0));
+
+  private static final Duration TIME_STEP = Duration.ofMillis(200);
+
+  /** What goes wrong after each record in turn. */
+  enum Trouble {
+    CANCEL,
+    S1_DIES,
+    S2_DIES
+  }
+
+  final List<StandIn> servers = new ArrayList<>();
+  private final InstantWorld outside = new InstantWorld();
+  private final SharedStorage storage = new WorldStorage(outside.world, new MemoryStorage(outside));
+  private final Refusable operation;
+  private final Trouble trouble;
+  private final BiConsumer<ClusterScenario, ClusterState> completed;
+  private @Nullable CoordinatorLeader leadership;
+  private @Nullable Engine<ClusterState, ClusterChange, Effect> engine;
+  private IncarnationId doomed = IncarnationId.NONE;
+  private boolean onTrial;
+
+  ClusterScenario(
+      Refusable operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
+    this.operation = operation;
+    this.trouble = trouble;
+    this.completed = completed;
+    outside.fencesTakeAMoment = true;
+  }
+
+  /** Has s3 die as the trial begins. */
+  ClusterScenario losingS3() {
+    doomed = new IncarnationId(3);
+    return this;
+  }
+
+  ClusterScenario fencingAtOnce() {
+    outside.fencesTakeAMoment = false;
+    return this;
+  }
+
+  static RowKey key(String text) {
+    return new RowKey(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Each shard of a table as its first key, and the server that has it. */
+  static Map<String, String> layout(ClusterState state, String table) {
+    var layout = new TreeMap<String, String>();
+    for (ShardId id : state.tableNamed(table).orElseThrow().shards()) {
+      ShardState shard = state.shard(id);
+      layout.put(shard.range().start().escaped(), state.servers().get(shard.server()).name());
+    }
+    return layout;
+  }
+
+  @Override
+  public Leader<ClusterState, ClusterChange, Effect> lead(
+      Engine<ClusterState, ClusterChange, Effect> next) {
+    engine = next;
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    leadership =
+        new CoordinatorLeader(
+            new Term(next, outside, outside, storage, settings.timeouts()),
+            settings,
+            List::of,
+            () -> {});
+    next.post(this::keepTime);
+    next.post(this::killTheDoomed);
+    return leadership;
+  }
+
+  @Override
+  public void prepare(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    for (int i = 1; i <= 3; i++) {
+      var address = new Address("s" + i, 1);
+      transaction.change(
+          new ClusterChange.ServerJoined("s" + i, "r" + i, address, i, StandIn.LEASE));
+      transaction.change(new ClusterChange.ServerReady(new IncarnationId(i)));
+      servers.add(
+          outside.world.join(i, files -> requireNonNull(leadership).membership.recordFiles(files)));
+      outside.serve(address, servers.getLast());
+    }
+    transaction.submit(new CreateTable("t", FAMILIES, List.of(key("g"), key("p"))));
+  }
+
+  @Override
+  public Procedure<ClusterState, ClusterChange, Effect> procedure(ClusterState state) {
+    checkRolledBack(state);
+    IntStream.range(0, 4).forEach(_ -> servers.forEach(StandIn::write));
+    onTrial = true;
+    requireNonNull(engine).post(this::killTheDoomed);
+    return operation;
+  }
+
+  @Override
+  public void disturb(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ProcedureId id) {
+    switch (trouble) {
+      case CANCEL -> transaction.cancel(id, "cancelled");
+      case S1_DIES -> RecoverServer.declareDead(transaction, new IncarnationId(1), "it is a test");
+      case S2_DIES -> RecoverServer.declareDead(transaction, new IncarnationId(2), "it is a test");
+    }
+  }
+
+  @Override
+  public boolean settled(ClusterState state) {
+    return state.shards().stream().allMatch(ShardState::isSettled)
+        && state.files().garbage().isEmpty();
+  }
+
+  @Override
+  public void checkCompleted(ClusterState state) {
+    checkSound(state);
+    completed.accept(this, state);
+  }
+
+  @Override
+  public void checkRolledBack(ClusterState state) {
+    checkSound(state);
+    assertThat(state.tables()).extracting(TableState::name).containsExactly("t");
+    assertThat(state.directives().drains()).isEmpty();
+    assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
+    Map<String, String> layout = layout(state, "t");
+    assertThat(layout).containsOnlyKeys("", "g", "p");
+    Map.of("", "s1", "g", "s2", "p", "s3")
+        .forEach(
+            (start, server) -> {
+              if (!state.servers().named(server).orElseThrow().isDead()) {
+                assertThat(layout).containsEntry(start, server);
+              }
+            });
+  }
+
+  private void checkSound(ClusterState state) {
+    ClusterImage image = state.image();
+    outside.world.check();
+    assertThat(Invariants.violations(image)).isEmpty();
+    assertThat(Invariants.leftovers(image)).isEmpty();
+    assertThat(outside.world.shardsServed()).isEqualTo(image.shards().size());
+    var strays = new UnreferencedFiles(image);
+    assertThat(outside.world.paths().stream().filter(path -> !strays.contains(path)))
+        .containsAll(image.namedFiles())
+        .allMatch(path -> path.startsWith("logs/") || image.namedFiles().contains(path));
+  }
+
+  private void killTheDoomed(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    if (onTrial) {
+      RecoverServer.declareDead(transaction, doomed, "it is a test");
+    }
+  }
+
+  private void keepTime(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    transaction.after(
+        TIME_STEP,
+        later -> {
+          outside.pass(TIME_STEP);
+          keepTime(later);
+        });
+  }
+}

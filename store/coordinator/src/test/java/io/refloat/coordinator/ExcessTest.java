@@ -1,0 +1,138 @@
+package io.refloat.coordinator;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.coordinator.SimulatedCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.Evictions;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.coordinator.world.InstantWorld;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.procedure.runner.Inbox;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Requests that are too large or too many are refused, and cost the coordinator nothing more. */
+class ExcessTest {
+  private static final int MOST_LIVE_OPERATIONS = 100_000;
+  private static final String HUGE = "x".repeat(30 << 20);
+
+  @Test
+  void aReportTooLargeForOneRecordIsRefused() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          ShardLocation shard = cluster.shardAt("m");
+          var report = RecordFilesRequest.newBuilder().setIncarnation(shard.getIncarnation());
+          var change = report.addChangesBuilder().setShardId(shard.getShardId()).setNumber(1);
+          change.setEpoch(shard.getEpoch()).addRemovedBuilder().setPath(HUGE);
+          assertInvalid(cluster, MembershipGrpc.getRecordFilesMethod(), report.build());
+        });
+  }
+
+  @Test
+  void aJoinWithAnEndlessAddressIsRefused() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          var join = JoinRequest.newBuilder().setName("n").setRack("r").setAddress(HUGE + ":1");
+          assertInvalid(cluster, MembershipGrpc.getJoinMethod(), join.build());
+        });
+  }
+
+  @Test
+  void aTableOfMoreShardsThanTheServersCouldHoldIsRefused() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          var request = Ask.create("u", "").setToken("large");
+          IntStream.range(0, 20_000)
+              .forEach(i -> request.getCreateTableBuilder().addSplitKeys(copyFromUtf8("k" + i)));
+          assertInvalid(cluster, AdminGrpc.getSubmitMethod(), request.build());
+        });
+  }
+
+  @Test
+  void pastTheMostLiveOperationsOneMoreIsRefusedAndADeadServerIsStillRecovered() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          holdMany(cluster, MOST_LIVE_OPERATIONS);
+
+          assertThatThrownBy(() -> cluster.submit(Ask.split("t", "mm")))
+              .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+          cluster.servers.get(0).node.kill();
+          cluster.awaitRecovered(1);
+          cluster.sleep(Duration.ofMinutes(1));
+          cluster.complete(Ask.split("t", "mm"));
+        });
+  }
+
+  @Test
+  void heartbeatsDoNotPileUpBehindACoreThatIsHeldUp() {
+    var detector = new FailureDetector(Timeouts.DEFAULT, 0);
+    var node = new InstantWorld();
+    var term =
+        new Term(new Inbox<>(1, () -> {}), node, node, new MemoryStorage(node), Timeouts.DEFAULT);
+    var membership =
+        new MembershipService(
+            term.engine(),
+            detector,
+            new Evictions(Metrics.NONE),
+            new ReportedLoads(),
+            new Timekeeping(term, List::of, "", false));
+
+    assertThat(
+            IntStream.range(0, 100_000)
+                .mapToObj(_ -> membership.heartbeat(HeartbeatRequest.getDefaultInstance()))
+                .anyMatch(CompletableFuture::isCompletedExceptionally))
+        .isTrue();
+  }
+
+  private static void holdMany(SimulatedCluster cluster, int count) {
+    Network network = cluster.simulation.driver().network();
+    Address active = cluster.active().coordinator().address();
+    IntStream.range(0, count)
+        .mapToObj(i -> Ask.hold("t").setToken("hold " + i).setDeadlineMillis(60_000).build())
+        .map(hold -> network.call(active, AdminGrpc.getSubmitMethod(), hold, PATIENCE))
+        .gather(Gatherers.windowFixed(1_000))
+        .forEach(replies -> replies.forEach(CompletableFuture::join));
+  }
+
+  private static <Q> void assertInvalid(
+      SimulatedCluster cluster, MethodDescriptor<Q, ?> method, Q request) {
+    Network network = cluster.simulation.driver().network();
+    Address active = cluster.active().coordinator().address();
+    assertThatThrownBy(network.call(active, method, request, PATIENCE)::join)
+        .hasMessageContaining("INVALID_ARGUMENT");
+    assertThat(cluster.status().getGeneration()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.coordinator.assignment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.CrashCount;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardContents;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TargetState;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Limits;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PendingCommandsTest {
+  private static final int SHARDS = 400;
+
+  @Test
+  void opensWithLongKeysAndManyFilesAreSentInCallsThatAServerAccepts() {
+    var key = new RowKey(new byte[Limits.MAX_ROW_KEY_BYTES]);
+    var range = new RowKeyRange(key, RowKey.UNBOUNDED);
+    var contents =
+        new ShardContents(Collections.nCopies(60, new SortedFileRef("f", 1, range)), List.of());
+    var opening =
+        new Assignment(
+            Assignment.Phase.OPENING,
+            new IncarnationId(1),
+            new AssignmentEpoch(1),
+            0,
+            0,
+            Duration.ZERO,
+            CrashCount.NONE);
+    LongFunction<ShardState> shard =
+        id ->
+            new ShardState(
+                new ShardId(id),
+                new TableId(1),
+                range,
+                contents,
+                opening,
+                new TargetState.Open(),
+                1);
+    var book = new PendingCommands(new ReportedLoads());
+    LongStream.rangeClosed(1, SHARDS).forEach(id -> book.follow(shard.apply(id), 0));
+
+    List<List<PendingCommand>> batches = book.takeDue();
+
+    int each = StateWire.open(shard.apply(1), Duration.ZERO).getSerializedSize();
+    assertThat(batches.stream().mapToInt(List::size).sum()).isEqualTo(SHARDS);
+    assertThat(batches.stream().map(batch -> batch.size() * each))
+        .allMatch(bytes -> bytes < GrpcNetwork.MAX_MESSAGE_BYTES);
+  }
+}

@@ -1,0 +1,162 @@
+package io.refloat.coordinator.world;
+
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.world.World.Edit;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.FileChange;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.control.Stretch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of one shard on a {@link StandIn}. */
+final class HostedShard {
+  private static final int COMPACT_AT_FILES = 3;
+
+  final long table;
+  final RowKeyRange range;
+  private final World world;
+  private final StandIn server;
+  private final ShardCommand opening;
+  private final long servesFrom;
+  private final List<SortedFile> files;
+  private final List<Edit> unflushed = new ArrayList<>();
+  private final Set<Long> flushRequests = new HashSet<>();
+  private boolean serving;
+  private long counter;
+  private long changes;
+  private @Nullable FileChange unrecorded;
+
+  HostedShard(World world, StandIn server, ShardCommand opening, List<DeadLog> deadLogs) {
+    this.world = world;
+    this.server = server;
+    this.opening = opening;
+    Open open = opening.getOpen();
+    table = open.getTableId();
+    range = StateWire.range(open.getRange());
+    servesFrom = world.now() + open.getServeAfterMillis() * 1_000_000L;
+    files = new ArrayList<>(open.getFilesList());
+    for (Bequest bequest : open.getBequestsList()) {
+      deadLogs.stream()
+          .filter(log -> log.getIncarnation() == bequest.getDeadIncarnation())
+          .forEach(log -> inherit(bequest, log));
+    }
+  }
+
+  private void inherit(Bequest bequest, DeadLog log) {
+    String path = StorageLayout.serverLog(log.getIncarnation());
+    world.expect(world.fencedAt.containsKey(path), "a live log is being inherited");
+    RowKeyRange bounds = bequest.hasRange() ? StateWire.range(bequest.getRange()) : range;
+    for (Stretch stretch : log.getTailList()) {
+      world.read(path).stream()
+          .limit(stretch.getEndEntry())
+          .skip(stretch.getFirstEntry())
+          .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(table, bounds))
+          .filter(edit -> edit.counter() > bequest.getFlushedThrough())
+          .forEach(unflushed::add);
+    }
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  /** Serves once its time has come, which is when it must be alone and have every edit once. */
+  boolean serve() {
+    if (!serving && world.now() >= servesFrom && server.canLog()) {
+      world.expect(
+          world.servers.stream().noneMatch(other -> other.mayAnswerFor(table, range)),
+          "two servers answer for " + range);
+      var expected = world.acknowledged.stream().filter(edit -> edit.isIn(table, range)).toList();
+      List<Edit> found = Stream.concat(inFiles(), unflushed.stream()).toList();
+      world.expect(
+          found.size() == expected.size() && new HashSet<>(found).containsAll(expected),
+          range + " has " + found.size() + " edits, but " + expected.size() + " were acknowledged");
+      serving = true;
+    }
+    return serving;
+  }
+
+  /** Writes to a random row, unless that is not its own. */
+  void write() {
+    var row = Arrays.copyOf(range.start().bytes(), 2);
+    row[world.random.nextInt(2)] += (byte) world.random.nextInt(26);
+    var edit = new Edit(table, new RowKey(row), opening.getEpoch(), counter + 1);
+    if (serving && server.canLog() && edit.isIn(table, range)) {
+      counter++;
+      world.read(server.log).add(edit);
+      world.acknowledged.add(edit);
+      unflushed.add(edit);
+    }
+  }
+
+  boolean flush(long request) {
+    if (isRecorded() && flushRequests.add(request)) {
+      beginFlush();
+    }
+    return isRecorded() && flushRequests.contains(request);
+  }
+
+  /** Edits that it only replayed are left in their bequests, as the contract allows. */
+  boolean close(boolean discard) {
+    serving = false;
+    if (discard) {
+      world.acknowledged.removeIf(edit -> edit.isIn(table, range));
+      return true;
+    }
+    if (isRecorded() && unflushed.stream().anyMatch(edit -> edit.epoch() == opening.getEpoch())) {
+      beginFlush();
+    }
+    return isRecorded();
+  }
+
+  private void beginFlush() {
+    var change =
+        FileChange.newBuilder()
+            .setShardId(opening.getShardId())
+            .setEpoch(opening.getEpoch())
+            .setNumber(++changes)
+            .setFlushedThrough(counter)
+            .setInheritanceFlushed(true);
+    var edits = new ArrayList<>(unflushed);
+    unflushed.clear();
+    if (files.size() >= COMPACT_AT_FILES) {
+      inFiles().forEach(edits::add);
+      change.addAllRemoved(files);
+      files.clear();
+    }
+    String path = StorageLayout.sortedFile(opening.getEpoch(), changes);
+    world.stored.put(path, edits);
+    files.add(SortedFile.newBuilder().setPath(path).setRange(StateWire.range(range)).build());
+    unrecorded = change.addAdded(files.getLast()).build();
+  }
+
+  /** Reports its latest change once more, if that has not been recorded. */
+  private boolean isRecorded() {
+    FileChange sent = unrecorded;
+    if (sent != null) {
+      server.report(sent, () -> unrecorded = Objects.equals(sent, unrecorded) ? null : unrecorded);
+    }
+    return unrecorded == null;
+  }
+
+  private Stream<Edit> inFiles() {
+    return files.stream()
+        .flatMap(
+            file ->
+                world.read(file.getPath()).stream()
+                    .filter(edit -> edit.isIn(table, StateWire.range(file.getRange()))));
+  }
+}

@@ -1,0 +1,110 @@
+package io.refloat.coordinator.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.RecordFilesReply;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.storage.StorageSpace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** All that is outside the coordinator, and what has gone wrong there. For one thread at a time. */
+public final class World {
+  /** Commands at which every server says that it is working, and does nothing. */
+  public Predicate<ShardCommand> stalling = _ -> false;
+
+  /** What storage says of its room. Nothing is refused for it. */
+  public StorageSpace space = StorageSpace.AMPLE;
+
+  /** One acknowledged write. */
+  record Edit(long table, RowKey row, long epoch, long counter) {
+    boolean isIn(long otherTable, RowKeyRange range) {
+      return table == otherTable
+          && row.compareTo(range.start()) >= 0
+          && (range.end().isUnbounded() || row.compareTo(range.end()) < 0);
+    }
+  }
+
+  /** The files and logs of servers, by path. */
+  final TreeMap<String, List<Edit>> stored = new TreeMap<>();
+
+  final Map<String, Long> fencedAt = new HashMap<>();
+  final List<Edit> acknowledged = new ArrayList<>();
+  final List<StandIn> servers = new ArrayList<>();
+  final RandomGenerator random;
+  private final LongSupplier clock;
+  private final List<String> violations = new ArrayList<>();
+
+  public World(LongSupplier clock, RandomGenerator random) {
+    this.clock = clock;
+    this.random = random;
+  }
+
+  /** A server that has just been given an incarnation, and has created its log. */
+  public StandIn join(
+      long incarnation, Function<RecordFilesRequest, CompletableFuture<RecordFilesReply>> record) {
+    var server = new StandIn(this, incarnation, record);
+    stored.putIfAbsent(server.log, new ArrayList<>());
+    servers.add(server);
+    return server;
+  }
+
+  /** The paths of all files and logs of servers. */
+  public Set<String> paths() {
+    return Collections.unmodifiableSet(stored.keySet());
+  }
+
+  /** Leaves a file that no record names, as a writer does that dies before reporting it. */
+  public void litter(String path) {
+    stored.put(path, List.of());
+  }
+
+  /** Gives a server's log entries that no shard wants. */
+  public void fillLog(long incarnation, int entries) {
+    var filler = new Edit(0, RowKey.UNBOUNDED, 0, 0);
+    stored.put(StorageLayout.serverLog(incarnation), Collections.nCopies(entries, filler));
+  }
+
+  public int acknowledgedWrites() {
+    return acknowledged.size();
+  }
+
+  /** How many shards are being served by servers that can still log. */
+  public long shardsServed() {
+    return servers.stream().filter(StandIn::canLog).mapToLong(StandIn::shardsServed).sum();
+  }
+
+  /** Throws if anything has ever gone wrong. */
+  public void check() {
+    assertThat(violations).isEmpty();
+  }
+
+  long now() {
+    return clock.getAsLong();
+  }
+
+  void expect(boolean holds, String violation) {
+    if (!holds) {
+      violations.add(violation);
+    }
+  }
+
+  List<Edit> read(String path) {
+    expect(stored.containsKey(path), path + " was deleted while it was needed");
+    return stored.getOrDefault(path, List.of());
+  }
+}

@@ -1,0 +1,123 @@
+package io.refloat.procedure.runner;
+
+import io.refloat.environment.Signal;
+import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.log.LogReplayer;
+import io.refloat.procedure.log.ProcedureLogPosition;
+import io.refloat.procedure.log.ProcedureStore;
+import io.refloat.storage.LogWriter;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes snapshots on a thread of its own, as a restart would: from the last snapshot and the log.
+ * So the core never stops for one, and the log is only ever cut at a snapshot that has been read
+ * back and replayed upon.
+ */
+final class Snapshotter<S, C, E> implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Snapshotter.class);
+  private static final int BYTES_PER_RECORD = 512;
+  private static final double LARGE_SNAPSHOT_BYTES = 64 << 20;
+  private static final Duration READ_WAIT = Duration.ofMillis(100);
+
+  /** The first snapshot covers what we inherited. It waits, since a takeover is a busy time. */
+  private static final Duration FIRST_AFTER = Duration.ofSeconds(10);
+
+  private final Context<S, C, E> context;
+  private final ProcedureStore<S, C, E> archive;
+  private final long generation;
+  private final LogWriter ownLog;
+  private final Signal due;
+  private final AtomicLong backlog = new AtomicLong();
+  private final Thread thread;
+  private volatile long dueAt;
+  private volatile long durableIndex;
+  private volatile boolean closed;
+
+  Snapshotter(Context<S, C, E> context, Claim<S, C, E> claim) {
+    this.context = context;
+    this.archive = context.archive();
+    this.generation = claim.generation();
+    this.ownLog = claim.log();
+    this.dueAt = context.settings().snapshotEvery();
+    this.due = new Signal(context.environment());
+    this.thread = context.environment().startDedicated("procedure-snapshots", this::run);
+  }
+
+  /** Notes that a batch is durable, and with it the first {@code index} entries. */
+  void onDurable(Batch<E> batch, long index) {
+    durableIndex = index;
+    long weight = Math.max(batch.records(), 1L) + batch.bytes().length / BYTES_PER_RECORD;
+    if (backlog.addAndGet(weight) >= dueAt) {
+      due.raise();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  /** A snapshot costs in proportion to the state, so a large one has to last for more records. */
+  static long recordsUntilNext(long usual, long snapshotBytes) {
+    return Math.round(usual * Math.max(snapshotBytes / LARGE_SNAPSHOT_BYTES, 1));
+  }
+
+  private void run() {
+    if (context.settings().snapshotEvery() == 0) {
+      return;
+    }
+    try {
+      due.await(FIRST_AFTER);
+      while (!closed) {
+        backlog.set(0);
+        while (!trySnapshot()) {
+          context.environment().sleep(FIRST_AFTER);
+        }
+        while (backlog.get() < dueAt && !closed) {
+          due.await();
+        }
+      }
+    } catch (InterruptedException e) {
+      log.debug("Generation {} makes no more snapshots", generation);
+    }
+  }
+
+  /** False if it should be tried again. */
+  private boolean trySnapshot() {
+    try (var replica = new LogReplayer<>(archive, _ -> {})) {
+      ProcedureLogPosition base = replica.position();
+      if (catchUp(replica) && replica.position().index() > base.index()) {
+        dueAt =
+            recordsUntilNext(context.settings().snapshotEvery(), archive.writeSnapshot(replica));
+        context.counters().snapshotsWritten.incrementAndGet();
+        if (context.settings().truncate()) {
+          archive.dropBefore(base, generation, ownLog);
+        }
+      }
+      return true;
+    } catch (RuntimeException e) {
+      if (!closed) {
+        log.warn("A snapshot failed, so the procedure log goes on growing for now", e);
+      }
+      return closed;
+    }
+  }
+
+  /** False if our generation ended first. */
+  private boolean catchUp(LogReplayer<S, C, E> replica) {
+    long target = durableIndex;
+    while (!closed && replica.position().index() < target) {
+      if (replica.read(READ_WAIT) == LogReplayer.Found.END) {
+        if (replica.generation() >= generation) {
+          return false;
+        }
+        replica.nextLog();
+      }
+    }
+    return !closed;
+  }
+}

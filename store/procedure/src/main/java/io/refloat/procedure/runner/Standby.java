@@ -1,0 +1,222 @@
+package io.refloat.procedure.runner;
+
+import io.refloat.environment.Environment;
+import io.refloat.procedure.log.LogReplayer;
+import io.refloat.procedure.log.ProcedureLogPosition;
+import io.refloat.procedure.log.ProcedureStore;
+import io.refloat.storage.StorageException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the log, and decides when to take over. Deciding wrongly costs time and never safety, but
+ * trouble of the standby's own is still not held against the active process.
+ */
+final class Standby<S, C, E> {
+  private static final Logger log = LoggerFactory.getLogger(Standby.class);
+  private static final long NOBODY = -1;
+  private static final int MAX_PATIENCE_FACTOR = 8;
+
+  /**
+   * The patience is this many times a silence that proved harmless, and grows no more than that.
+   */
+  private static final int SLOWDOWN = 3;
+
+  /** A single look, however long it took, counts for at most this share of the patience. */
+  private static final int MIN_LOOKS = 4;
+
+  /** While storage answers but the log cannot be read, time counts this many times less. */
+  private static final int BLIND_DISCOUNT = 3;
+
+  private final Context<S, C, E> context;
+  private final Environment environment;
+  private final ProcedureStore<S, C, E> archive;
+  private final Duration poll;
+  private final boolean freshProcess;
+  private final long createdAt;
+
+  /** The generation whose process we have been told is dead. */
+  private final AtomicLong knownDead = new AtomicLong(NOBODY);
+
+  private volatile ProcedureLogPosition position = ProcedureLogPosition.START;
+  private volatile long latest = NOBODY;
+  private volatile boolean deadBeforeKnown;
+  private Duration silence = Duration.ZERO;
+  private boolean troubled;
+
+  /** The longest silence of late after which the log went on. */
+  private long survivedNanos;
+
+  private long progressAt;
+
+  /** One that is not in a {@code freshProcess} has just stepped down, and lets others go first. */
+  Standby(Context<S, C, E> context, boolean freshProcess) {
+    this.context = context;
+    this.environment = context.environment();
+    this.archive = context.archive();
+    this.poll = context.settings().heartbeat().dividedBy(3);
+    this.freshProcess = freshProcess;
+    this.createdAt = environment.nanos();
+    this.progressAt = createdAt;
+  }
+
+  /** How far it has read. For any thread. */
+  ProcedureLogPosition position() {
+    return position;
+  }
+
+  /** Takes over from the generation that it now knows, without waiting. For any thread. */
+  void hurry() {
+    long known = latest;
+    if (known == NOBODY) {
+      deadBeforeKnown = true;
+    } else {
+      knownDead.set(known);
+    }
+  }
+
+  /** Takes over without waiting, if {@code generation} is the latest. For any thread. */
+  void hurry(long generation) {
+    knownDead.accumulateAndGet(generation, Math::max);
+  }
+
+  /** Returns once this process has taken over. */
+  Claim<S, C, E> awaitClaim() throws InterruptedException {
+    try (LogReplayer<S, C, E> replica = load()) {
+      while (!Thread.interrupted()) {
+        try {
+          Optional<Claim<S, C, E>> claim = follow(replica) ? takeOver(replica) : Optional.empty();
+          if (claim.isPresent()) {
+            return claim.get();
+          }
+        } catch (StorageException e) {
+          silence = Duration.ZERO;
+          restAfter(e);
+        }
+      }
+    }
+    throw new InterruptedException();
+  }
+
+  private LogReplayer<S, C, E> load() throws InterruptedException {
+    while (true) {
+      try {
+        long first = archive.latestGeneration();
+        var replica = new LogReplayer<>(archive, context.counters().recordsRead::addAndGet);
+        latest = first;
+        log.info(
+            "Following the log from index {}, {} ms after starting",
+            replica.position().index(),
+            environment.since(createdAt).toMillis());
+        if (deadBeforeKnown) {
+          knownDead.set(first);
+        }
+        return replica;
+      } catch (StorageException e) {
+        restAfter(e);
+      }
+    }
+  }
+
+  /** Reads on, and says whether it is time to take over. */
+  private boolean follow(LogReplayer<S, C, E> replica) throws InterruptedException {
+    long start = environment.nanos();
+    // A snapshot or a lost takeover moves the replica too, and the read may fail.
+    position = replica.position();
+    LogReplayer.Found found;
+    try {
+      found = replica.read(isKnownDead() ? Duration.ZERO : poll);
+      troubled = false;
+    } catch (StorageException e) {
+      restAfter(e);
+      // Some logs cannot be read until they are fenced. If we are cut off, this throws.
+      return !anotherHasClaimed()
+          && hasWaitedEnough(environment.since(start).dividedBy(BLIND_DISCOUNT));
+    }
+    position = replica.position();
+    latest = Math.max(latest, replica.generation());
+    return switch (found) {
+      case PROGRESS -> {
+        noteSurvivedSilence();
+        silence = Duration.ZERO;
+        yield false;
+      }
+      // The writer cannot reach all of storage. That counts against it only while we can.
+      case PLEA -> !anotherHasClaimed() && hasWaitedEnough(environment.since(start));
+      case NOTHING -> hasWaitedEnough(environment.since(start));
+      case END -> isVacant(replica);
+    };
+  }
+
+  /** On a starved machine a takeover brings a colder process, and no more processors. */
+  private void noteSurvivedSilence() {
+    long halfLife = context.settings().timeouts().giveUp().toNanos();
+    double faded =
+        survivedNanos * Math.pow(0.5, (double) environment.since(progressAt).toNanos() / halfLife);
+    survivedNanos = Math.max((long) faded, silence.toNanos());
+    progressAt = environment.nanos();
+  }
+
+  private boolean hasWaitedEnough(Duration look) {
+    long usual = context.settings().timeouts().takeover().toNanos();
+    Duration patience =
+        Duration.ofNanos(Math.clamp(SLOWDOWN * survivedNanos, usual, SLOWDOWN * usual));
+    Duration most = Duration.ofNanos(usual / MIN_LOOKS);
+    silence = silence.plus(look.compareTo(most) < 0 ? look : most);
+    // Each claim that came to nothing earns the next more time, so slow takers do not duel for
+    // ever.
+    long factor = Math.clamp(latest - position.generation(), 1, MAX_PATIENCE_FACTOR);
+    return isKnownDead() || silence.compareTo(patience.multipliedBy(factor)) >= 0;
+  }
+
+  /** A log has ended: either it has a successor, or its writer resigned. */
+  private boolean isVacant(LogReplayer<S, C, E> replica) throws InterruptedException {
+    if (latest > replica.generation() || anotherHasClaimed()) {
+      replica.nextLog();
+      return false;
+    }
+    if (!freshProcess
+        && environment.since(createdAt).compareTo(context.settings().timeouts().takeover()) < 0) {
+      environment.sleep(poll);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isKnownDead() {
+    boolean ourOwnLog = freshProcess && position.writer().equals(context.settings().name());
+    return knownDead.get() == latest || (ourOwnLog && position.generation() == latest);
+  }
+
+  private boolean anotherHasClaimed() {
+    long now = archive.latestGeneration();
+    if (now <= latest) {
+      return false;
+    }
+    latest = now;
+    silence = Duration.ZERO;
+    return true;
+  }
+
+  private Optional<Claim<S, C, E>> takeOver(LogReplayer<S, C, E> replica)
+      throws InterruptedException {
+    silence = Duration.ZERO;
+    // A taker that woke late may have left a log under a name that had long been dropped.
+    if (anotherHasClaimed() || (replica.generation() < latest && replica.skipToSnapshot())) {
+      return Optional.empty();
+    }
+    log.info("Taking over from generation {}", latest);
+    return new Takeover<>(context).attempt(latest, replica);
+  }
+
+  private void restAfter(StorageException trouble) throws InterruptedException {
+    environment.sleep(poll);
+    if (!troubled) {
+      log.warn("Waiting for shared storage: {}", trouble.getMessage());
+    }
+    troubled = true;
+  }
+}

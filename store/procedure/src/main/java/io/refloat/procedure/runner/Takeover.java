@@ -1,0 +1,105 @@
+package io.refloat.procedure.runner;
+
+import io.refloat.procedure.log.LogReplayer;
+import io.refloat.procedure.log.ProcedureStore;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes over in three steps: create the next generation's log, raise the counter to it, and fence
+ * and read all earlier logs. The taker may die or pause anywhere. Its log exists before the counter
+ * names it, so whoever comes next fences that too, and the taker can then never append.
+ */
+final class Takeover<S, C, E> {
+  private static final Logger log = LoggerFactory.getLogger(Takeover.class);
+
+  /** A rival's calls take about as long as ours did. */
+  private static final int CALLS_TO_CLAIM = 4;
+
+  private final Context<S, C, E> context;
+  private final ProcedureStore<S, C, E> archive;
+  private final Duration pause;
+
+  /** Making a log can take over a second just after storage has lost a rack. */
+  private final Duration rivalsTurn;
+
+  Takeover(Context<S, C, E> context) {
+    this.context = context;
+    this.archive = context.archive();
+    this.pause = context.settings().heartbeat();
+    this.rivalsTurn = context.settings().timeouts().takeover();
+  }
+
+  /** Succeeds generation {@code latest}, unless another process does. */
+  Optional<Claim<S, C, E>> attempt(long latest, LogReplayer<S, C, E> replica)
+      throws InterruptedException {
+    for (long generation = latest + 1; ; generation++) {
+      long start = context.environment().nanos();
+      Optional<LogWriter> created = createLog(generation);
+      if (created.isPresent()) {
+        return claim(generation, created.get(), replica);
+      }
+      // A rival made that log. If it does not raise the counter soon, we step over its generation.
+      Duration itsCalls = context.environment().since(start).multipliedBy(CALLS_TO_CLAIM);
+      Duration extra = Collections.min(List.of(itsCalls, rivalsTurn.multipliedBy(2)));
+      context.environment().sleep(rivalsTurn.plus(extra));
+      if (!raiseCounterTo(generation)) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  private Optional<Claim<S, C, E>> claim(
+      long generation, LogWriter writer, LogReplayer<S, C, E> replica) throws InterruptedException {
+    boolean won = false;
+    try {
+      won = raiseCounterTo(generation) && finishEarlierLogs(generation, replica);
+    } finally {
+      if (!won) {
+        writer.close();
+      }
+    }
+    return won
+        ? Optional.of(new Claim<>(generation, writer, replica.ledger(), replica.position().index()))
+        : Optional.empty();
+  }
+
+  private boolean finishEarlierLogs(long generation, LogReplayer<S, C, E> replica)
+      throws InterruptedException {
+    do {
+      try {
+        replica.finishBefore(generation);
+        return replica.position().generation() < generation;
+      } catch (StorageException e) {
+        log.warn(
+            "Generation {} cannot yet fence and read the logs before it: {}",
+            generation,
+            e.getMessage());
+        context.environment().sleep(pause);
+      }
+    } while (archive.latestGeneration() == generation);
+    return false;
+  }
+
+  private Optional<LogWriter> createLog(long generation) {
+    try {
+      return Optional.of(archive.storage().createLog(archive.layout().log(generation)));
+    } catch (StorageException e) {
+      if (e.reason() == Reason.ALREADY_EXISTS) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private boolean raiseCounterTo(long generation) {
+    return archive.storage().advanceGeneration(archive.layout().counter(), generation - 1);
+  }
+}

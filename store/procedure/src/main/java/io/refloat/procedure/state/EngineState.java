@@ -1,0 +1,219 @@
+package io.refloat.procedure.state;
+
+import io.refloat.procedure.Domain;
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
+import io.refloat.procedure.Waker;
+import io.refloat.procedure.state.Transition.Aborted;
+import io.refloat.procedure.state.Transition.Acted;
+import io.refloat.procedure.state.Transition.Advanced;
+import io.refloat.procedure.state.Transition.Attributed;
+import io.refloat.procedure.state.Transition.Ended;
+import io.refloat.procedure.state.Transition.Faulted;
+import io.refloat.procedure.state.Transition.Remembered;
+import io.refloat.procedure.state.Transition.Started;
+import io.refloat.procedure.state.Transition.Submitted;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The application's state, the live procedures and recent outcomes. For one thread at a time. */
+public final class EngineState<S, C, E> {
+  /** A time that the clock never reaches. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** What the engine holds for a live procedure, with its plan and its place in the queues. */
+  private static final int HEAP_BYTES_PER_LIVE = 2_048;
+
+  /** Its value is held as stored and as objects, and parts of it in its description and locks. */
+  private static final int COPIES_OF_A_VALUE = 4;
+
+  private static final int MOST_LIVE = 100_000;
+
+  final Deque<ProcedureOutcome> outcomesByAge = new ArrayDeque<>();
+  final Tokens tokens = new Tokens();
+  S state;
+  long lastId;
+  long clock;
+
+  private final Domain<S, C, E> domain;
+  private final Retention retention;
+  private final Map<ProcedureId, Progress> live = new LinkedHashMap<>();
+  private final NavigableMap<ProcedureId, ProcedureOutcome> outcomes = new TreeMap<>();
+  private int started;
+  private long liveBytes;
+  private long outcomeBytes;
+
+  /** The ledger before its first record. */
+  public EngineState(Domain<S, C, E> domain, Retention retention) {
+    this.domain = domain;
+    this.retention = retention;
+    this.state = domain.emptyState();
+  }
+
+  /** Applies what a {@link BatchWriter} wrote, and returns the number of records in it. */
+  public int replay(ByteBuffer batch) {
+    return BatchWriter.replay(batch, this);
+  }
+
+  public void change(C change, Waker waker) {
+    domain.apply(state, change, waker);
+  }
+
+  public void apply(Transition transition) {
+    switch (transition) {
+      case Submitted submitted -> add(new Progress(submitted));
+      case Attributed(var id, var submitter) -> progress(id).submitter = submitter;
+      case Started(var id, var locks) -> {
+        progress(id).locks = locks;
+        started++;
+      }
+      case Remembered(var id, var value) -> {
+        liveBytes += value.length - progress(id).submitted.value().length;
+        progress(id).remember(value);
+      }
+      case Acted(var id, var joining) -> progress(id).act(joining);
+      case Advanced(var id) -> progress(id).advance();
+      case Aborted(var id, var reason) -> progress(id).abort(reason);
+      case Faulted(var id, var reason) -> progress(id).fault = reason;
+      case Ended ended -> end(ended);
+    }
+  }
+
+  /** Sets the clock, and forgets outcomes that have grown too old. */
+  public void advanceClock(long nanos) {
+    clock = nanos;
+    long oldest = clock - retention.time().toNanos();
+    while (!outcomesByAge.isEmpty() && outcomesByAge.getFirst().endedAt() < oldest) {
+      forgetOldestOutcome();
+    }
+    tokens.forgetEndedBefore(oldest);
+  }
+
+  /**
+   * Nanoseconds for which there has been an active process. Deadlines use this, so that neither an
+   * outage nor a jump of the wall clock rolls anything back.
+   */
+  public long clock() {
+    return clock;
+  }
+
+  public Domain<S, C, E> domain() {
+    return domain;
+  }
+
+  public S state() {
+    return state;
+  }
+
+  public ProcedureId nextId() {
+    return new ProcedureId(lastId + 1);
+  }
+
+  /** The live procedures by rising id, and so parents before their children. */
+  public Collection<Progress> live() {
+    return Collections.unmodifiableCollection(live.values());
+  }
+
+  /** How many of them hold their locks. */
+  public int started() {
+    return started;
+  }
+
+  /** The size of the live procedures, as they are stored. */
+  public long liveBytes() {
+    return liveBytes;
+  }
+
+  public Progress progress(ProcedureId id) {
+    Progress progress = live.get(id);
+    if (progress == null) {
+      throw new IllegalStateException("procedure " + id + " is not live");
+    }
+    return progress;
+  }
+
+  public NavigableMap<ProcedureId, ProcedureOutcome> outcomes() {
+    return Collections.unmodifiableNavigableMap(outcomes);
+  }
+
+  /** As {@link io.refloat.procedure.View#submitted(Token)}. */
+  public Optional<ProcedureId> submitted(Token token) {
+    return tokens.find(token);
+  }
+
+  /** Throws {@link OverloadedException} unless there is memory for a client's procedure. */
+  public void requireRoom() {
+    long heapBytes = (long) HEAP_BYTES_PER_LIVE * live.size() + COPIES_OF_A_VALUE * liveBytes;
+    if (live.size() >= MOST_LIVE || heapBytes >= retention.mostLiveBytes()) {
+      throw new OverloadedException(live.size() + " procedures are live already");
+    }
+    if (tokens.size() >= retention.mostTokens()) {
+      throw new OverloadedException(
+          "the tokens of %d recent procedures fill their share of the heap; wait, or enlarge it"
+              .formatted(tokens.size()));
+    }
+  }
+
+  void add(Progress progress) {
+    Submitted submitted = progress.submitted;
+    live.put(submitted.id(), progress);
+    liveBytes += submitted.value().length;
+    lastId = Math.max(lastId, submitted.id().value());
+    if (progress.locks != null) {
+      started++;
+    }
+    if (submitted.parent() != null) {
+      progress(submitted.parent()).children.add(submitted.id());
+    }
+    tokens.add(submitted.token(), submitted.id());
+  }
+
+  void add(ProcedureOutcome outcome) {
+    outcomes.put(outcome.ended().id(), outcome);
+    outcomesByAge.addLast(outcome);
+    outcomeBytes += outcome.heapBytes();
+    tokens.add(outcome.token(), outcome.ended().id());
+    while (outcomesByAge.size() > retention.outcomes()
+        || (outcomeBytes > retention.mostOutcomeBytes() && outcomesByAge.size() > 1)) {
+      forgetOldestOutcome();
+    }
+  }
+
+  private void end(Ended ended) {
+    Progress progress = progress(ended.id());
+    Submitted submitted = progress.submitted;
+    live.remove(ended.id());
+    liveBytes -= submitted.value().length;
+    if (progress.locks != null) {
+      started--;
+    }
+    if (submitted.parent() != null) {
+      progress(submitted.parent()).childEnded(ended.id(), progress.abortReason);
+    }
+    add(
+        new ProcedureOutcome(
+            ended,
+            submitted.parent(),
+            submitted.token(),
+            progress.submitter,
+            progress.abortReason,
+            submitted.wallMicros(),
+            clock));
+  }
+
+  private void forgetOldestOutcome() {
+    ProcedureOutcome oldest = outcomesByAge.removeFirst();
+    outcomes.remove(oldest.ended().id());
+    outcomeBytes -= oldest.heapBytes();
+    tokens.retire(oldest);
+  }
+}

@@ -1,0 +1,206 @@
+package io.refloat.server;
+
+import io.refloat.environment.StragglerRule;
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.server.checkpoint.Checkpointer;
+import io.refloat.server.hosting.CacheWarmer;
+import io.refloat.server.hosting.CommandHandler;
+import io.refloat.server.hosting.FileReports;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShardId;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.hosting.LocatorRefresher;
+import io.refloat.server.hosting.MemtableAccounting;
+import io.refloat.server.hosting.ShardOpener;
+import io.refloat.server.hosting.TimeMarks;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.maintenance.MaintenanceScheduler;
+import io.refloat.server.maintenance.WalTrimmer;
+import io.refloat.server.recovery.RecoveryContext;
+import io.refloat.server.recovery.WalSplitter;
+import io.refloat.server.rpc.DataService;
+import io.refloat.server.rpc.ReadHandler;
+import io.refloat.server.rpc.WriteHandler;
+import io.refloat.server.wal.GroupCommitTimer;
+import io.refloat.server.wal.ReadLease;
+import io.refloat.server.wal.WriteAheadLog;
+import io.refloat.shard.PinnedMemtables;
+import io.refloat.shard.ShardContext;
+import io.refloat.shard.file.BlockCache;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageProbe;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server from its joining to the loss of its log. It is never repaired: when its lifetime ends,
+ * for whatever reason, it is thrown away whole and deletes nothing.
+ */
+final class Incarnation {
+  private final long number;
+  private final Lifetime lifetime;
+  private final WriteAheadLog log;
+  private final HostedShards shards = new HostedShards();
+  private final MemtableAccounting memory;
+  private final MaintenanceScheduler upkeep;
+  private final Checkpointer rounds;
+  private final CommandHandler commands;
+  private final WalSplitter stretches;
+  private final DataService.Desk desk;
+  private final StorageProbe probe;
+  private final ServerHeartbeats heartbeats;
+  private final AtomicLong highestGeneration = new AtomicLong();
+
+  Incarnation(long number, LogWriter writer, ProcessContext process) {
+    ServerSettings settings = process.settings();
+    ServerCounters counters = process.counters();
+    this.number = number;
+    lifetime =
+        new Lifetime(
+            "Incarnation " + number + " of " + settings.identity().name(), process.environment());
+    var beat = new GroupCommitTimer(settings.gather(), process.environment());
+    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), lifetime);
+    var host =
+        new HostingContext(
+            lifetime,
+            process.clock(),
+            log,
+            new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
+    var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
+    var heldTables = new PinnedMemtables(process.environment());
+    var context =
+        new ShardContext(
+            process.environment(),
+            process.storage(),
+            cache,
+            process.budget(),
+            heldTables,
+            settings.shardSettings());
+    memory =
+        new MemtableAccounting(
+            process.environment(),
+            shards,
+            heldTables,
+            log,
+            settings.flush().memoryBytes(),
+            settings.flush().memoryLimit(),
+            unused -> cache.resize(settings.blockCacheBytes(unused)));
+    upkeep =
+        new MaintenanceScheduler(
+            settings.flush(),
+            settings.retryMemoryBytes(),
+            shards,
+            host,
+            memory,
+            process.storage(),
+            process.scheduler(),
+            counters);
+    rounds = new Checkpointer(number, settings.ahead(), shards, host, process.storage(), cache);
+    lifetime.start("log-trimmer", new WalTrimmer(rounds::logNeededFrom, host)::trimUntilOver);
+    LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
+    stretches = new WalSplitter(process.storage(), splitBytes, lifetime, counters);
+    var heir =
+        new RecoveryContext(
+            number,
+            lifetime,
+            process.network(),
+            process.storage(),
+            stretches,
+            memory,
+            new StragglerRule(settings.timeouts().stall()),
+            counters);
+    commands =
+        new CommandHandler(
+            shards,
+            host,
+            new ShardOpener(
+                context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)),
+            settings.mostShards());
+
+    TimeMarks.start(shards, host, process.storage(), settings.timeouts());
+    LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
+    var lease = new ReadLease(log, upkeep::space, settings.lease(), settings.timeouts(), lifetime);
+    desk =
+        new DataService.Desk(
+            shards, new WriteHandler(shards, host, upkeep, lease), new ReadHandler(shards, lease));
+    probe = new StorageProbe(process.storage(), lifetime.environment());
+    heartbeats =
+        new ServerHeartbeats(
+            number, process.coordinator(), host, shards, probe, settings.timeouts());
+  }
+
+  /**
+   * Begins to heartbeat, which asks for shards, and returns when the incarnation is over. The log
+   * must take an entry first, or a server that was evicted for its log would get its shards back.
+   */
+  void live() throws InterruptedException {
+    try (probe) {
+      log.commitFresh()
+          .thenRun(() -> lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver));
+      lifetime.awaitEnd();
+    } finally {
+      lifetime.end("the server is stopping");
+      shards.abandonAll();
+    }
+  }
+
+  long number() {
+    return number;
+  }
+
+  /** Notes a caller's generation, and returns the highest that has called this incarnation. */
+  long calledBy(long generation) {
+    return highestGeneration.accumulateAndGet(generation, Math::max);
+  }
+
+  Lifetime lifetime() {
+    return lifetime;
+  }
+
+  CommandHandler commands() {
+    return commands;
+  }
+
+  WalSplitter stretches() {
+    return stretches;
+  }
+
+  /**
+   * Null while it is cut off. A request could then only wait for the log to give up, whereas a
+   * refusal sends its client to look for the new owner. It serves again as soon as it is answered.
+   */
+  DataService.@Nullable Desk desk() {
+    return heartbeats.isCutOff() ? null : desk;
+  }
+
+  void describe(InspectReply.Builder reply) {
+    int open = 0;
+    int inheriting = 0;
+    long unflushedBytes = 0;
+    long unflushedEdits = 0;
+    for (HostedShard shard : shards.all()) {
+      open += shard.serving() == null ? 0 : 1;
+      inheriting += shard.isInheriting() ? 1 : 0;
+      unflushedBytes += shard.ledger().unrecordedBytes();
+      unflushedEdits += shard.ledger().unrecordedEdits();
+    }
+    reply
+        .setIncarnation(number)
+        .setOpenShards(open)
+        .setAppends(log.end().entry())
+        .setUnflushedBytes(unflushedBytes)
+        .setUnflushedEdits(unflushedEdits)
+        .setUnsplitBytes(rounds.unsplitBytes())
+        .setSplittingAhead(rounds.isUnderWay())
+        .setShardsInheriting(inheriting)
+        .setMemoryTableBytes(memory.measure())
+        .setFlushesRunning(upkeep.flushesRunning());
+  }
+
+  @Nullable HostedShard findShard(HostedShardId id) {
+    return shards.find(id);
+  }
+}

@@ -1,0 +1,117 @@
+package io.refloat.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.ShardLoad;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.HostingContext;
+import io.refloat.storage.StorageProbe;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
+ * thread of its own, joins no queue, and does not wait for one answer before it sends the next.
+ */
+final class ServerHeartbeats {
+  private static final int BEATS_PER_LOAD_REPORT = 20;
+
+  private final long incarnation;
+  private final ActiveCoordinator coordinator;
+  private final HostingContext host;
+  private final HostedShards shards;
+  private final StorageProbe probe;
+  private final Environment environment;
+  private final Timeouts timeouts;
+  private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
+  private volatile long loadsReportedNanos;
+  private volatile long answeredNanos;
+
+  ServerHeartbeats(
+      long incarnation,
+      ActiveCoordinator coordinator,
+      HostingContext host,
+      HostedShards shards,
+      StorageProbe probe,
+      Timeouts timeouts) {
+    this.incarnation = incarnation;
+    this.coordinator = coordinator;
+    this.host = host;
+    this.shards = shards;
+    this.probe = probe;
+    this.timeouts = timeouts;
+    this.environment = host.lifetime().environment();
+    this.loadsReportedNanos = environment.nanos();
+    this.answeredNanos = loadsReportedNanos;
+  }
+
+  /**
+   * Whether neither a coordinator nor the log has answered for so long that the server has probably
+   * been replaced, with no way to find out. For any thread.
+   */
+  boolean isCutOff() {
+    long limit = timeouts.silence().toNanos();
+    return environment.nanos() - answeredNanos > limit && host.log().nanosSinceProven() > limit;
+  }
+
+  void beatUntilOver() throws InterruptedException {
+    Duration overslept = Duration.ZERO;
+    for (long beat = 1; !host.lifetime().isOver(); beat++) {
+      long sentNanos = environment.nanos();
+      var request =
+          HeartbeatRequest.newBuilder()
+              .setIncarnation(incarnation)
+              .setOversleptMillis(saturated(overslept.toMillis()))
+              .setLogEditsEnd(host.log().editsEnd())
+              .setClock(host.clock().report())
+              .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
+              .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
+      if (beat % BEATS_PER_LOAD_REPORT == 0) {
+        // Elsewhere, since it takes locks that busy requests hold.
+        environment.start("measure-loads", () -> loads.set(measureLoads()));
+      }
+      request.addAllLoads(requireNonNull(loads.getAndSet(List.of())));
+      coordinator
+          .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
+          .thenAccept(
+              reply -> {
+                host.clock().adjust(sentNanos, reply.getTime());
+                if (reply.getDismissed()) {
+                  host.lifetime().end("the coordinator has declared it dead");
+                }
+                answeredNanos = environment.nanos();
+              });
+      long asleepNanos = environment.nanos();
+      environment.sleep(timeouts.heartbeat());
+      overslept = environment.since(asleepNanos).minus(timeouts.heartbeat());
+    }
+  }
+
+  private List<ShardLoad> measureLoads() {
+    var measured = new ArrayList<ShardLoad>();
+    long millis = Math.max(environment.since(loadsReportedNanos).toMillis(), 1);
+    loadsReportedNanos = environment.nanos();
+    for (HostedShard shard : shards.all()) {
+      measured.add(
+          ShardLoad.newBuilder()
+              .setShardId(shard.id().value())
+              .setRequestsPerSecond(
+                  saturated(Math.ceilDiv(shard.takeRequestCount() * 1000, millis)))
+              .setUnflushedBytes(shard.ledger().unrecordedBytes())
+              .build());
+    }
+    return measured;
+  }
+
+  private static int saturated(long value) {
+    return Math.clamp(value, 0, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,168 @@
+package io.refloat.server;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.LingerPolicy;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.server.maintenance.FlushThresholds;
+import io.refloat.shard.ShardSettings;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a storage server is set up.
+ *
+ * @param lease how long reads are answered after an append that succeeded, which is also how long
+ *     the next owner of a shard must wait; zero confirms every batch of reads with storage
+ * @param gather the longest that small writes from many clients wait to share an append
+ * @param heapBytes the memory that the server may plan with; what is not for memory tables is
+ *     shared out by the methods below, with room left for the garbage collector
+ */
+public record ServerSettings(
+    ServerIdentity identity,
+    List<Address> coordinators,
+    Duration lease,
+    Duration gather,
+    long heapBytes,
+    FlushThresholds flush,
+    CheckpointPolicy ahead,
+    Timeouts timeouts) {
+  /** No lease is safe on a machine whose clocks can stand still, and a virtual one's can. */
+  public static final Duration DEFAULT_LEASE = Duration.ZERO;
+
+  private static final Duration MAX_LEASE = Duration.ofSeconds(10);
+
+  /** What a shard takes beside its rows, above all while it waits to be opened. */
+  private static final int HEAP_BYTES_PER_SHARD = 12 << 10;
+
+  /** Tables may be created with so many for each server, and the least heap allowed holds them. */
+  private static final int SHARDS_THAT_ALWAYS_FIT = 10_000;
+
+  public ServerSettings {
+    coordinators = List.copyOf(coordinators);
+    require(!coordinators.isEmpty(), "a server needs the address of at least one coordinator");
+    require(
+        !lease.isNegative() && lease.compareTo(MAX_LEASE) <= 0,
+        "the read lease is between 0 and " + MAX_LEASE.toSeconds() + " s");
+    require(
+        lease.equals(Duration.ofMillis(lease.toMillis())), "the read lease is whole milliseconds");
+    require(
+        !gather.isNegative() && gather.compareTo(LingerPolicy.LONGEST_BEAT) <= 0,
+        "writes gather for between 0 and " + LingerPolicy.LONGEST_BEAT.toMillis() + " ms");
+    require(
+        flush.memoryLimit() <= heapBytes * 3 / 4,
+        "memory tables may grow to %d MiB, which is over three quarters of the heap of %d MiB"
+            .formatted(flush.memoryLimit() >> 20, heapBytes >> 20));
+  }
+
+  /** The defaults for a server that has this JVM to itself. */
+  public static ServerSettings of(ServerIdentity identity, List<Address> coordinators) {
+    long heap = plannable(Runtime.getRuntime().maxMemory());
+    return new ServerSettings(
+        identity,
+        coordinators,
+        DEFAULT_LEASE,
+        LingerPolicy.LONGEST_GAP,
+        heap,
+        FlushThresholds.forHeap(heap),
+        CheckpointPolicy.DEFAULT,
+        Timeouts.DEFAULT);
+  }
+
+  /**
+   * The JVM's own data and the largest request take as much of a small heap as of a large one. From
+   * 1 GB on, the room that is left for the garbage collector covers them.
+   */
+  private static long plannable(long maxHeap) {
+    return maxHeap - Math.clamp((128 << 20) - maxHeap / 8, 0, maxHeap / 4);
+  }
+
+  public ServerSettings withLease(Duration lease) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  public ServerSettings withGather(Duration gather) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  /** Also resets the flush thresholds to those that suit this heap. */
+  public ServerSettings withHeap(long heapBytes) {
+    return new ServerSettings(
+        identity,
+        coordinators,
+        lease,
+        gather,
+        heapBytes,
+        FlushThresholds.forHeap(heapBytes),
+        ahead,
+        timeouts);
+  }
+
+  public ServerSettings withFlush(FlushThresholds flush) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  public ServerSettings withAhead(CheckpointPolicy ahead) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  public ServerSettings withTimeouts(Timeouts timeouts) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  /** Beyond these it refuses to open any, since to run out of memory would take them all away. */
+  long mostShards() {
+    return Math.max(heapBytes / HEAP_BYTES_PER_SHARD, SHARDS_THAT_ALWAYS_FIT);
+  }
+
+  /** For all work in progress. Past a heap of 1 GB, more memory does more good in the cache. */
+  long budgetBytes() {
+    return Math.min(spareBytes() / 3, (128 << 20) + spareBytes() / 8);
+  }
+
+  /**
+   * The cache borrows what the memory tables leave unused, up to a third of a large heap. A small
+   * one keeps that as slack for large requests.
+   */
+  long blockCacheBytes(long unusedByTables) {
+    long own = spareBytes() / 8 + spareBytes() / 3 - budgetBytes();
+    long lendable = Math.min((heapBytes - (1 << 30)) / 4, heapBytes / 3 - own);
+    return own + Math.max(Math.min(unusedByTables, lendable), 0);
+  }
+
+  /** Of large requests that are still on their way in, which is outside the heap. */
+  long arrivingBytes() {
+    return Math.min(spareBytes() / 16, 128L << 20);
+  }
+
+  /** Of all shards together. */
+  long retryMemoryBytes() {
+    return spareBytes() / 8;
+  }
+
+  /** A splitter has a little of its own, and borrows what the memory tables leave unused. */
+  long splitBytes(long unusedByTables) {
+    return Math.min(spareBytes() / 12 + unusedByTables, spareBytes() / 3);
+  }
+
+  ShardSettings shardSettings() {
+    ShardSettings usual = ShardSettings.DEFAULT;
+    long ofOneShard = Math.min(usual.retryMemoryBytes(), retryMemoryBytes() / 4);
+    return new ShardSettings(usual.blockBytes(), ofOneShard, usual.pageWork());
+  }
+
+  private long spareBytes() {
+    return heapBytes - flush.memoryLimit();
+  }
+
+  private static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

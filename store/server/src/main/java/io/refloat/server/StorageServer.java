@@ -1,0 +1,106 @@
+package io.refloat.server;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.lifecycle.Witnesses;
+import io.refloat.server.rpc.DataService;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.storage.SharedStorage;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A storage server. It joins the cluster, hosts the shards that the coordinator gives it, and when
+ * it has been fenced or has lost its log, joins again by itself. It keeps nothing on a local disk.
+ */
+public final class StorageServer implements AutoCloseable {
+  private final Incarnations incarnations;
+  private final Network.Listener listener;
+  private final Address address;
+  private final Thread joiner;
+  private final Witnesses witnesses;
+
+  private StorageServer(ProcessContext process) {
+    ServerSettings settings = process.settings();
+    Environment environment = process.environment();
+    incarnations = new Incarnations(process);
+    ServerMetrics.register(process, incarnations);
+    witnesses =
+        new Witnesses(
+            process.clock(),
+            settings.identity().machine(),
+            process.network(),
+            process.coordinator(),
+            each -> readClocksOfOtherMachines(process, each),
+            environment,
+            settings.timeouts());
+    var routes = new Routes();
+    new DataService(this::desk, witnesses, process.scheduler(), environment, process.counters())
+        .addTo(routes, settings.arrivingBytes());
+    new HostingService(incarnations, process).addTo(routes);
+    listener = process.network().listen(settings.identity().listen(), routes);
+    address = settings.identity().advertisedWhenBoundTo(listener.address());
+    witnesses.watch();
+    joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
+  }
+
+  private static void readClocksOfOtherMachines(ProcessContext process, LongConsumer each) {
+    ServerIdentity own = process.settings().identity();
+    process
+        .storage()
+        .readClocks(
+            it -> {
+              if (!it.rack().equals(own.rack()) || !it.host().equals(own.advertised().host())) {
+                each.accept(it.wallMicros());
+              }
+            });
+  }
+
+  /**
+   * Returns once the server listens; it joins when a coordinator answers. The network and the
+   * storage remain the caller's to close.
+   */
+  public static StorageServer start(
+      ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
+    var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
+    var budget = new MemoryBudget(environment, settings.budgetBytes());
+    var scheduler = new RequestScheduler(environment, budget);
+    var clock = new ServerClock(environment, settings.timeouts());
+    return new StorageServer(
+        new ProcessContext(
+            settings,
+            environment,
+            network,
+            storage,
+            coordinator,
+            budget,
+            scheduler,
+            clock,
+            new ServerCounters()));
+  }
+
+  /** Where others reach this server. */
+  public Address address() {
+    return address;
+  }
+
+  /** Stops at once, without flushing. Its shards are recovered as they are after a crash. */
+  @Override
+  public void close() {
+    incarnations.stop();
+    joiner.interrupt();
+    witnesses.close();
+    listener.close();
+  }
+
+  private DataService.@Nullable Desk desk() {
+    Incarnation incarnation = incarnations.current();
+    return incarnation == null ? null : incarnation.desk();
+  }
+}

@@ -1,0 +1,154 @@
+package io.refloat.server.checkpoint;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.server.checkpoint.CheckpointManifest.Listing;
+import io.refloat.server.checkpoint.CheckpointManifest.PlacedList;
+import io.refloat.server.checkpoint.CheckpointManifest.PlacedRun;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.file.FileBytes;
+import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.model.CheckpointedRun;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.Epoch;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.Locator;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A dead server's last manifest, which an heir reads once for all the shards that it inherits. */
+public final class CheckpointReader {
+  private final SharedStorage storage;
+  private final long dead;
+  private final ManifestLocation place;
+  private final Optional<List<Long>> survivors;
+
+  // The lock guards the rest. A file that has a locator is opened without a call to anyone.
+  private final Lock lock = new ReentrantLock();
+  private final Map<Long, FileReader> opened = new HashMap<>();
+  private final Map<StoragePath, List<FileRemains>> remains = new LinkedHashMap<>();
+  private @Nullable CheckpointManifest manifest;
+
+  public CheckpointReader(SharedStorage storage, long deadIncarnation, ManifestLocation place) {
+    this(storage, deadIncarnation, place, Optional.empty());
+  }
+
+  /** If some files of runs have been given up, {@code survivors} has the numbers of the others. */
+  public CheckpointReader(
+      SharedStorage storage,
+      long deadIncarnation,
+      ManifestLocation place,
+      Optional<List<Long>> survivors) {
+    this.survivors = survivors;
+    this.storage = storage;
+    this.dead = deadIncarnation;
+    this.place = place;
+  }
+
+  /**
+   * The runs of an epoch with edits above {@code flushedThrough}, in order. Blocks. If storage
+   * fails, the next caller tries again.
+   */
+  public List<CheckpointedRun> runsOf(Epoch epoch, long flushedThrough) {
+    lock.lock();
+    try {
+      CheckpointManifest read = read();
+      Listing listing = read.of(epoch);
+      // If nothing follows the missing edits, no gap in the counters would give them away.
+      if (flushedThrough < listing.flushedThrough()) {
+        throw new CorruptDataException(
+            "edit %d of %s is in no file and no run".formatted(flushedThrough + 1, epoch));
+      }
+      return listing.runs().stream()
+          .filter(run -> run.outline().through() > flushedThrough)
+          .map(run -> inherit(run, read))
+          .toList();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** What is left of some files that were given up. Blocks as {@link #runsOf} does. */
+  public Map<StoragePath, List<FileRemains>> remainsOf(List<Long> files) {
+    lock.lock();
+    try {
+      files.forEach(file -> remains.computeIfAbsent(pathOf(file), storage::salvageFile));
+      return new LinkedHashMap<>(remains);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * What reads the list of the blocks that an epoch read most, if the dead server had made one.
+   * Blocks only as {@link #runsOf} does.
+   */
+  public Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(Epoch epoch) {
+    lock.lock();
+    try {
+      return Optional.ofNullable(read().hotLists().get(epoch)).map(this::readerOf);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Supplier<List<HotBlocks.Batch>> readerOf(PlacedList list) {
+    FileReader file =
+        open(list.file(), read().earlierFiles().getOrDefault(list.file(), place.locator()));
+    return () -> {
+      var stored = new FileBytes.Slice(file, list.offset(), list.bytes());
+      return HotBlocks.decode(ByteReader.of(stored.read(0, list.bytes())));
+    };
+  }
+
+  private CheckpointManifest read() {
+    if (manifest == null) {
+      manifest = survivors.map(this::pieceTogether).orElseGet(this::readLast);
+    }
+    return manifest;
+  }
+
+  private CheckpointManifest readLast() {
+    return CheckpointManifest.decode(
+        open(place.file(), place.locator()).read(place.offset(), place.bytes()));
+  }
+
+  /** The last manifest may be gone, or name only the lost merger of runs that are still there. */
+  private CheckpointManifest pieceTogether(List<Long> files) {
+    var manifests = new ArrayList<CheckpointManifest>();
+    for (long number : files) {
+      FileReader file = opened.computeIfAbsent(number, _ -> storage.openFile(pathOf(number)));
+      if (number == place.file()) {
+        manifests.add(readLast());
+      } else {
+        CheckpointManifest.atEndOf(file).ifPresent(manifests::add);
+      }
+    }
+    return CheckpointManifest.ofRunsIn(Set.copyOf(files), manifests);
+  }
+
+  private CheckpointedRun inherit(PlacedRun run, CheckpointManifest read) {
+    Locator locator = read.earlierFiles().getOrDefault(run.file(), place.locator());
+    return CheckpointedRun.later(
+        run.outline(), pathOf(run.file()), open(run.file(), locator), run.offset());
+  }
+
+  private FileReader open(long file, Locator locator) {
+    return opened.computeIfAbsent(file, _ -> storage.openFile(pathOf(file), locator));
+  }
+
+  private StoragePath pathOf(long file) {
+    return new StoragePath(StorageLayout.aheadFile(dead, file));
+  }
+}

@@ -1,0 +1,252 @@
+package io.refloat.server.hosting;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.server.recovery.FencedWal;
+import io.refloat.server.recovery.RecoveryWire;
+import io.refloat.shard.model.Schema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obeys the coordinator. Any command may come twice, late or out of order, so each only names the
+ * state that an epoch should reach, and an epoch that has been told to close never opens again.
+ */
+public final class CommandHandler {
+  private final HostedShards shards;
+  private final HostingContext host;
+  private final ShardOpener opener;
+  private final Environment environment;
+  private final Schemas schemas;
+  private final long mostShards;
+
+  // Guarded by this.
+  private final NavigableSet<Long> closedEpochs = new TreeSet<>();
+  private final NavigableSet<Long> discardedEpochs = new TreeSet<>();
+  private long opensSettledBelow;
+
+  public CommandHandler(
+      HostedShards shards, HostingContext host, ShardOpener opener, long mostShards) {
+    this.mostShards = mostShards;
+    this.shards = shards;
+    this.host = host;
+    this.opener = opener;
+    this.schemas = new Schemas(host.clock());
+    this.environment = host.lifetime().environment();
+  }
+
+  /**
+   * Begins the commands, and waits {@code wait} for all of them and then {@code idleWait} for any.
+   */
+  public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
+      throws InterruptedException, ExecutionException {
+    host.clock().catchUp(request.getSteps(), request.getNowMicros(), hasFormerLimitsOnAge(request));
+    long steps = host.clock().steps().count();
+    boolean awaitsTime = steps < request.getSteps();
+    List<CompletableFuture<CommandOutcome>> results = begin(request, awaitsTime);
+    CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
+    if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
+      endsWithin(CompletableFuture.anyOf(ends), idleWait);
+    }
+    var reply =
+        CommandReply.newBuilder()
+            .setNowMicros(host.clock().now().micros())
+            .setSteps(steps)
+            .setProgress(opener.progress());
+    for (int i = 0; i < results.size(); i++) {
+      CommandResult result = ControlWire.encode(results.get(i));
+      if (result.getState() == CommandResult.State.FAILED) {
+        forgetIfOpenFailed(request.getCommands(i));
+      }
+      reply.addResults(result);
+    }
+    return reply.build();
+  }
+
+  private static boolean hasFormerLimitsOnAge(CommandRequest request) {
+    return request.getSchemasList().stream()
+        .flatMap(schema -> schema.getFamiliesList().stream())
+        .flatMap(family -> family.getFormerList().stream())
+        .anyMatch(limits -> limits.getMaxAgeMicros() != 0);
+  }
+
+  private boolean endsWithin(CompletableFuture<?> work, Duration wait)
+      throws InterruptedException, ExecutionException {
+    try {
+      environment.await(work, wait);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
+  private synchronized List<CompletableFuture<CommandOutcome>> begin(
+      CommandRequest request, boolean awaitsTime) {
+    schemas.adopt(request.getSchemasList(), shards);
+    opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
+    var results = new ArrayList<CompletableFuture<CommandOutcome>>();
+    var openings = new Openings(request);
+    for (ShardCommand command : request.getCommandsList()) {
+      results.add(
+          switch (command.getKindCase()) {
+            case OPEN -> open(command, openings, awaitsTime);
+            case INQUIRY -> inquire(command);
+            case FLUSH -> flush(command);
+            case COMPACT -> compact(command);
+            case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
+            case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
+          });
+    }
+    opener.open(openings.shards);
+    closedEpochs.headSet(opensSettledBelow).clear();
+    discardedEpochs.headSet(opensSettledBelow).clear();
+    return results;
+  }
+
+  private CompletableFuture<CommandOutcome> open(
+      ShardCommand command, Openings openings, boolean awaitsTime) {
+    long epoch = command.getEpoch();
+    HostedShard present = shards.find(new HostedShardId(command.getShardId()));
+    if (present != null && present.epoch().value() == epoch) {
+      return outcomeOfOpen(present);
+    }
+    if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
+      return failed("the epoch has been closed, or is no longer wanted");
+    }
+    if (present == null && shards.all().size() >= mostShards) {
+      return failed("this server's heap holds no more than " + mostShards + " shards");
+    }
+    if (awaitsTime) {
+      return failed("the latest step of the cluster's time is not known here yet");
+    }
+    Supplier<Schema> schema = schemas.follow(command.getOpen().getTableId());
+    if (schema == null) {
+      return failed("the schema of the table has not been sent");
+    }
+    ShardAssignment assignment;
+    try {
+      assignment = ControlWire.decodeOpen(command, openings::deadLog, environment.nanos());
+    } catch (IllegalArgumentException e) {
+      return failed("the command is malformed: " + e.getMessage());
+    }
+    if (present != null && !makeWay(present, epoch)) {
+      return failed("epoch " + present.epoch().value() + " of the shard is open here");
+    }
+    host.clock().tookOver();
+    var shard = new HostedShard(assignment, schema, host);
+    shards.add(shard);
+    openings.shards.add(shard);
+    return shard.opened();
+  }
+
+  private CompletableFuture<CommandOutcome> inquire(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null ? failed("the epoch is not being opened here") : outcomeOfOpen(shard);
+  }
+
+  private static CompletableFuture<CommandOutcome> outcomeOfOpen(HostedShard shard) {
+    return shard.hasServed() && shard.isLeaving()
+        ? failed("the epoch has been closed")
+        : shard.opened();
+  }
+
+  /** An epoch that has served may hold edits that a later one's files lack, so it must close. */
+  private boolean makeWay(HostedShard present, long laterEpoch) {
+    if (present.epoch().value() > laterEpoch
+        || !present.leaveIfNeverServed("a later epoch has replaced it")) {
+      return false;
+    }
+    closedEpochs.add(present.epoch().value());
+    return true;
+  }
+
+  private CompletableFuture<CommandOutcome> flush(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null
+        ? failed("the shard is not open")
+        : shard.requestFlush(command.getFlush().getRequest());
+  }
+
+  private CompletableFuture<CommandOutcome> compact(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null
+        ? failed("the shard is not open")
+        : shard.requestCompaction(command.getCompact().getRequest());
+  }
+
+  private CompletableFuture<CommandOutcome> close(ShardCommand command) {
+    if (discardedEpochs.contains(command.getEpoch())) {
+      return failed("the shard has been discarded");
+    }
+    closedEpochs.add(command.getEpoch());
+    HostedShard shard = addressedBy(command);
+    if (shard == null) {
+      return completedFuture(CommandOutcome.DONE); // never opened, or closed cleanly before
+    }
+    if (shard.leaveIfNeverServed("the epoch has been closed")) {
+      shards.remove(shard);
+      return completedFuture(CommandOutcome.DONE);
+    }
+    return shard.close(() -> shards.remove(shard));
+  }
+
+  private CompletableFuture<CommandOutcome> discard(ShardCommand command) {
+    closedEpochs.add(command.getEpoch());
+    HostedShard shard = addressedBy(command);
+    if (shard != null) {
+      discardedEpochs.add(command.getEpoch());
+      shard.abandon("the shard has been discarded");
+      shards.remove(shard);
+    }
+    return completedFuture(CommandOutcome.DONE);
+  }
+
+  /** A failed open is kept until it has been reported. Sent again after that, it starts afresh. */
+  private synchronized void forgetIfOpenFailed(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    boolean isOpen = command.hasOpen() || command.hasInquiry();
+    if (isOpen && shard != null && shard.isLeaving() && !shard.hasServed()) {
+      shards.remove(shard);
+    }
+  }
+
+  private @Nullable HostedShard addressedBy(ShardCommand command) {
+    HostedShard shard = shards.find(new HostedShardId(command.getShardId()));
+    return shard != null && shard.epoch().value() == command.getEpoch() ? shard : null;
+  }
+
+  private static CompletableFuture<CommandOutcome> failed(String why) {
+    return completedFuture(new CommandOutcome.Failed(why));
+  }
+
+  /** The shards that one request begins to open, and the dead logs that they share. */
+  private static final class Openings {
+    final List<HostedShard> shards = new ArrayList<>();
+    private final CommandRequest request;
+    private final Map<Long, FencedWal> deadLogs = new HashMap<>();
+
+    Openings(CommandRequest request) {
+      this.request = request;
+    }
+
+    FencedWal deadLog(long incarnation) {
+      return deadLogs.computeIfAbsent(
+          incarnation, _ -> RecoveryWire.decodeDeadLog(request, incarnation));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.refloat.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.refloat.environment.ClusterInstant;
+import io.refloat.protocol.control.BequestOrBuilder;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.FormerLimitsOrBuilder;
+import io.refloat.protocol.table.KeyRangeOrBuilder;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.recovery.FencedWal;
+import io.refloat.server.recovery.UnflushedEdits;
+import io.refloat.shard.FileChange;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.FormerLimits;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.Locator;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Between the messages of {@code control.proto} and the server's own types. */
+public final class ControlWire {
+  private ControlWire() {}
+
+  public static KeyRange decode(KeyRangeOrBuilder range) {
+    return new KeyRange(range.getStart().toByteArray(), range.getEnd().toByteArray());
+  }
+
+  static ShardAssignment decodeOpen(
+      ShardCommand command, LongFunction<FencedWal> deadLogs, long arrivedNanos) {
+    Open open = command.getOpen();
+    KeyRange range = decode(open.getRange());
+    Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
+    return new ShardAssignment(
+        new HostedShardId(command.getShardId()),
+        open.getTableId(),
+        new Epoch(command.getEpoch()),
+        range,
+        decodeFiles(open, false),
+        open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
+        open.getFilesLostThroughEpoch(),
+        decodeFiles(open, true),
+        arrivedNanos + wait.toNanos());
+  }
+
+  /** A limit on age that is still being raised is taken to have ended at {@code now}. */
+  static Schema decodeSchema(TableSchema table, ClusterInstant now) {
+    return new Schema(
+        table.getId(),
+        table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList());
+  }
+
+  static CommandResult encode(CompletableFuture<CommandOutcome> result) {
+    var encoded = CommandResult.newBuilder();
+    switch (result.getNow(null)) {
+      case null -> encoded.setState(CommandResult.State.WORKING);
+      case CommandOutcome.Done() -> encoded.setState(CommandResult.State.DONE);
+      case CommandOutcome.Failed(String why) ->
+          encoded.setState(CommandResult.State.FAILED).setMessage(why);
+    }
+    return encoded.build();
+  }
+
+  static io.refloat.protocol.control.FileChange encode(
+      HostedShardId shard, Epoch epoch, long number, FileChange change) {
+    return io.refloat.protocol.control.FileChange.newBuilder()
+        .setShardId(shard.value())
+        .setEpoch(epoch.value())
+        .setNumber(number)
+        .addAllAdded(change.added().stream().map(ControlWire::encodeLocatedFile).toList())
+        .addAllRemoved(change.removed().stream().map(ControlWire::encodeFile).toList())
+        .setFlushedThrough(change.flushedThrough())
+        .setInheritanceFlushed(change.inheritanceFlushed())
+        .addAllAbandoned(change.abandoned().stream().map(StoragePath::name).toList())
+        .build();
+  }
+
+  private static SortedFile encodeLocatedFile(FileRef file) {
+    return encodeFile(file).toBuilder()
+        .setLocator(ByteString.copyFrom(file.locator().toBytes()))
+        .build();
+  }
+
+  private static SortedFile encodeFile(FileRef file) {
+    var encoded = SortedFile.newBuilder().setPath(file.path().name()).setBytes(file.bytes());
+    encoded
+        .getRangeBuilder()
+        .setStart(ByteString.copyFrom(file.range().start()))
+        .setEnd(ByteString.copyFrom(file.range().end()));
+    return encoded.build();
+  }
+
+  private static List<FileRef> decodeFiles(Open open, boolean givenUp) {
+    return open.getFilesList().stream()
+        .filter(file -> file.getGivenUp() == givenUp)
+        .map(ControlWire::decodeFile)
+        .toList();
+  }
+
+  private static FileRef decodeFile(SortedFile file) {
+    return new FileRef(
+        new StoragePath(file.getPath()),
+        file.getBytes(),
+        decode(file.getRange()),
+        Locator.fromBytes(file.getLocator().toByteArray()));
+  }
+
+  private static UnflushedEdits decodeBequest(
+      BequestOrBuilder bequest, LongFunction<FencedWal> deadLogs, KeyRange shardRange) {
+    return new UnflushedEdits(
+        deadLogs.apply(bequest.getDeadIncarnation()),
+        new Epoch(bequest.getEpoch()),
+        bequest.hasRange() ? decode(bequest.getRange()) : shardRange,
+        bequest.getFlushedThrough());
+  }
+
+  private static FamilySpec decodeFamily(FamilySchema family, ClusterInstant now) {
+    var former = new ArrayList<FormerLimits>();
+    for (FormerLimitsOrBuilder limits : family.getFormerList()) {
+      long age = limits.getMaxAgeMicros();
+      boolean ending = age != 0 && limits.getEndedMicros() == 0;
+      long oldestKept = ending ? now.oldestKept(age) : limits.getEndedMicros() - age;
+      former.add(
+          new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));
+    }
+    return new FamilySpec(
+        family.getId(),
+        family.getName(),
+        family.getMaxVersions(),
+        family.getMaxAgeMicros(),
+        List.copyOf(former));
+  }
+}

@@ -1,0 +1,159 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.wal.WalPosition;
+import io.refloat.shard.Edit;
+import io.refloat.shard.FileChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one shard's edits have come. An edit is first only in the log; then <em>written</em> to a
+ * file, which frees its memory; and then <em>recorded</em>, when the coordinator knows of that
+ * file. Only then may the log lose it, or a flush or close be called done.
+ */
+public final class FlushTracker {
+  private final Environment environment;
+  private final UnflushedWalBytes backlog;
+  private final long openedNanos;
+  private final boolean hasBequests;
+  private final List<Wait> waits = new ArrayList<>();
+  private long gatheredNanos;
+  private long replayBytes;
+  private long replayEdits;
+  private long inheritedRunBytes;
+  private FlushWatermark written;
+  private FlushWatermark recorded;
+
+  FlushTracker(ShardAssignment assignment, Environment environment) {
+    hasBequests = !assignment.bequests().isEmpty();
+    this.environment = environment;
+    backlog = new UnflushedWalBytes(environment);
+    openedNanos = environment.nanos();
+    gatheredNanos = openedNanos;
+    written = new FlushWatermark(0, !hasBequests);
+    recorded = written;
+  }
+
+  /** This epoch's edits that are in no file, if any. */
+  public synchronized UnflushedWalBytes.@Nullable Tail unwritten() {
+    return backlog.after(written.counter());
+  }
+
+  /** This epoch's edits that are in no recorded file, if any. */
+  public synchronized UnflushedWalBytes.@Nullable Tail unrecorded() {
+    return backlog.after(recorded.counter());
+  }
+
+  /** The size in the log of what a flush would write, replayed edits included. */
+  public synchronized long unwrittenBytes() {
+    return bytesAfter(written);
+  }
+
+  /** The size in the log of what the next owner would have to replay. */
+  public synchronized long unrecordedBytes() {
+    return bytesAfter(recorded);
+  }
+
+  public synchronized long unrecordedEdits() {
+    return backlog.lastCounter() - recorded.counter() + (recorded.inheritance() ? 0 : replayEdits);
+  }
+
+  /** Whether this epoch's edits up to {@code counter} are in recorded files. */
+  public synchronized boolean hasRecorded(long counter) {
+    return recorded.counter() >= counter;
+  }
+
+  /** Whether anything that a flush would write has been here since before {@code nanos}. */
+  public synchronized boolean hasUnwrittenFromBefore(long nanos) {
+    if (!written.inheritance()) {
+      return openedNanos - nanos < 0;
+    }
+    UnflushedWalBytes.Tail tail = unwritten();
+    return tail != null && tail.sinceNanos() - nanos < 0;
+  }
+
+  /** Whether its bequests were gathered before {@code nanos}, and still keep a dead log. */
+  public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
+    return hasBequests && !written.inheritance() && gatheredNanos - nanos < 0;
+  }
+
+  /** Whether a command is waiting for a flush that has not been made. */
+  public synchronized boolean isFlushAwaited() {
+    return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
+  }
+
+  /** Counts what its bequests turned out to hold: edits in dead logs, and runs beside them. */
+  synchronized void inherited(long bytes, long edits, long runBytes) {
+    gatheredNanos = environment.nanos();
+    inheritedRunBytes = runBytes;
+    replayBytes = bytes;
+    replayEdits = edits;
+  }
+
+  synchronized long replayBytes() {
+    return replayBytes;
+  }
+
+  synchronized long replayEdits() {
+    return replayEdits;
+  }
+
+  /** Must be called before the edit is added to the log, whose end was then {@code logEnd}. */
+  void logging(Edit edit, WalPosition logEnd) {
+    backlog.add(edit.counter(), edit.bytes().length, logEnd);
+  }
+
+  void flushing() {
+    backlog.endRun();
+  }
+
+  synchronized void written(FileChange change) {
+    written = written.raisedTo(watermarkOf(change));
+  }
+
+  void recorded(FileChange change) {
+    synchronized (this) {
+      recorded = recorded.raisedTo(watermarkOf(change));
+      backlog.forgetThrough(recorded.counter());
+    }
+    releaseWaits();
+  }
+
+  /**
+   * Completes once every edit so far is recorded, and with them the inheritance if that is wanted.
+   */
+  CompletableFuture<Void> whenRecorded(boolean withInheritance) {
+    var wait =
+        new Wait(
+            new FlushWatermark(backlog.lastCounter(), withInheritance), new CompletableFuture<>());
+    synchronized (this) {
+      waits.add(wait);
+    }
+    releaseWaits();
+    return wait.reached();
+  }
+
+  private void releaseWaits() {
+    List<Wait> over;
+    synchronized (this) {
+      over = waits.stream().filter(wait -> recorded.covers(wait.goal())).toList();
+      waits.removeAll(over);
+    }
+    over.forEach(wait -> wait.reached().complete(null));
+  }
+
+  private long bytesAfter(FlushWatermark mark) {
+    UnflushedWalBytes.Tail tail = backlog.after(mark.counter());
+    return (tail == null ? 0 : tail.bytes())
+        + (mark.inheritance() ? 0 : replayBytes + inheritedRunBytes);
+  }
+
+  private static FlushWatermark watermarkOf(FileChange change) {
+    return new FlushWatermark(change.flushedThrough(), change.inheritanceFlushed());
+  }
+
+  private record Wait(FlushWatermark goal, CompletableFuture<Void> reached) {}
+}

@@ -1,0 +1,403 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.shard.Edit;
+import io.refloat.shard.FileChange;
+import io.refloat.shard.Shard;
+import io.refloat.shard.ShardHost;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.StoragePath;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch of one shard on this server. It only moves forward:
+ *
+ * <pre>
+ * OPENING ──► SERVING ──► CLOSING ──► GONE      (and from each straight to GONE)
+ * </pre>
+ *
+ * A closing shard still answers reads, since nobody else may open it until it is gone.
+ */
+public final class HostedShard {
+  private enum Phase {
+    OPENING,
+    SERVING,
+    CLOSING,
+    GONE
+  }
+
+  private final ShardAssignment assignment;
+  private final Supplier<Schema> schema;
+  private final HostingContext host;
+  private final FlushTracker ledger;
+  private final AtomicLong requests = new AtomicLong();
+  private final CompletableFuture<CommandOutcome> opened = new CompletableFuture<>();
+  private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
+  private volatile @Nullable String overload;
+  private volatile boolean fullCompactionWanted;
+
+  // Changed only while synchronized.
+  private volatile Phase phase = Phase.OPENING;
+  private volatile @Nullable Shard loaded;
+  private volatile @Nullable KeySample keySample;
+  private boolean hasServed;
+  private @Nullable Requested lastFlush;
+  private @Nullable Requested lastCompaction;
+
+  /** One that has had its flush, and has not been run. */
+  private volatile @Nullable Requested dueCompaction;
+
+  /** Completes when the latest change of files, and so every earlier one, has been recorded. */
+  private volatile CompletableFuture<Boolean> lastReport = CompletableFuture.completedFuture(true);
+
+  HostedShard(ShardAssignment assignment, Supplier<Schema> schema, HostingContext host) {
+    this.assignment = assignment;
+    this.schema = schema;
+    this.host = host;
+    this.ledger = new FlushTracker(assignment, host.lifetime().environment());
+  }
+
+  public HostedShardId id() {
+    return assignment.shard();
+  }
+
+  /** The id of its table. */
+  public long table() {
+    return assignment.table();
+  }
+
+  public Epoch epoch() {
+    return assignment.epoch();
+  }
+
+  public KeyRange range() {
+    return assignment.range();
+  }
+
+  public Schema schema() {
+    return schema.get();
+  }
+
+  public FlushTracker ledger() {
+    return ledger;
+  }
+
+  /** The shard, if requests may be given to it. */
+  public @Nullable Shard serving() {
+    Phase now = phase;
+    return now == Phase.SERVING || now == Phase.CLOSING ? loaded : null;
+  }
+
+  /** The shard, if it is in memory, whether it serves yet or not. */
+  public @Nullable Shard loaded() {
+    return loaded;
+  }
+
+  public boolean isOpening() {
+    return phase == Phase.OPENING;
+  }
+
+  /** Whether it is being loaded from what a dead server left. */
+  public boolean isInheriting() {
+    return isOpening() && loaded == null && !assignment.bequests().isEmpty();
+  }
+
+  /** Whether work on this shard that nobody waits for has become pointless. */
+  public boolean isLeaving() {
+    Phase now = phase;
+    return now == Phase.CLOSING || now == Phase.GONE;
+  }
+
+  /** Why this shard must take no writes for now, or null if it may. */
+  public @Nullable String overload() {
+    return overload;
+  }
+
+  public void setOverload(@Nullable String why) {
+    overload = why;
+  }
+
+  public void countRequest(byte[] key) {
+    requests.incrementAndGet();
+    KeySample sample = keySample;
+    if (sample != null) {
+      sample.add(key);
+    }
+  }
+
+  /**
+   * The key that divides its load, or an empty one. Nothing is sampled until this is first called.
+   */
+  public synchronized byte[] divideLoad() {
+    if (keySample == null) {
+      keySample = new KeySample();
+    }
+    return keySample.divide();
+  }
+
+  /** The requests since the last call. */
+  public long takeRequestCount() {
+    return requests.getAndSet(0);
+  }
+
+  /** Writes what {@code shard}, which is this one's, has in memory. Blocks. */
+  public void flush(Shard shard) throws InterruptedException {
+    ledger.flushing();
+    shard.flush();
+  }
+
+  /** Whether the coordinator waits for all of its files to be merged. */
+  public boolean isCompactionAwaited() {
+    return dueCompaction != null;
+  }
+
+  /** Has its next compaction take all of its files, though nobody waits for that. */
+  public void wantFullCompaction() {
+    fullCompactionWanted = true;
+  }
+
+  public boolean wantsFullCompaction() {
+    return fullCompactionWanted || isCompactionAwaited();
+  }
+
+  /** Merges files of {@code shard}, which is this one's: all, if that is wanted. Blocks. */
+  public void compact(Shard shard, LongConsumer pace) throws InterruptedException {
+    Requested awaited = dueCompaction;
+    if (awaited == null && !fullCompactionWanted) {
+      shard.compact(this::isLeaving, pace);
+      return;
+    }
+    shard.compactAll(this::isLeaving, pace);
+    fullCompactionWanted = false;
+    if (awaited != null) {
+      confirmOnceRecorded(awaited);
+    }
+  }
+
+  private void confirmOnceRecorded(Requested awaited) {
+    synchronized (this) {
+      dueCompaction = awaited.equals(dueCompaction) ? null : dueCompaction;
+    }
+    lastReport.thenAccept(
+        recorded ->
+            awaited
+                .result()
+                .complete(
+                    recorded
+                        ? CommandOutcome.DONE
+                        : new CommandOutcome.Failed("the epoch is over")));
+  }
+
+  ShardAssignment assignment() {
+    return assignment;
+  }
+
+  CompletableFuture<CommandOutcome> opened() {
+    return opened;
+  }
+
+  public synchronized boolean hasServed() {
+    return hasServed;
+  }
+
+  ShardHost newShardHost(LongConsumer progress) {
+    return new Link(progress);
+  }
+
+  synchronized void load(Shard shard) {
+    if (phase == Phase.OPENING) {
+      loaded = shard;
+    }
+  }
+
+  void serve() {
+    synchronized (this) {
+      if (phase != Phase.OPENING || host.lifetime().isOver()) {
+        return;
+      }
+      phase = Phase.SERVING;
+      hasServed = true;
+    }
+    opened.complete(CommandOutcome.DONE);
+  }
+
+  synchronized CompletableFuture<CommandOutcome> requestFlush(long request) {
+    if (serving() == null) {
+      return CompletableFuture.completedFuture(new CommandOutcome.Failed("the shard is not open"));
+    }
+    if (lastFlush == null || lastFlush.request() != request) {
+      CompletableFuture<CommandOutcome> done =
+          ledger.whenRecorded(true).thenApply(_ -> CommandOutcome.DONE);
+      done.thenRun(host.flushesObeyed()::incrementAndGet);
+      lastFlush = new Requested(request, done);
+      host.flushWanted().raise();
+    }
+    return lastFlush.result();
+  }
+
+  synchronized CompletableFuture<CommandOutcome> requestCompaction(long request) {
+    if (serving() == null) {
+      return requestFlush(request);
+    }
+    if (lastCompaction == null || lastCompaction.request() != request) {
+      var compaction = new Requested(request, new CompletableFuture<>());
+      lastCompaction = compaction;
+      requestFlush(request).thenRun(() -> flushedFor(compaction));
+    }
+    return lastCompaction.result();
+  }
+
+  private synchronized void flushedFor(Requested compaction) {
+    if (compaction.equals(lastCompaction)) {
+      dueCompaction = compaction;
+    }
+  }
+
+  /** Drops a shard that has taken no write and now never will; false if it is too late for that. */
+  boolean leaveIfNeverServed(String why) {
+    synchronized (this) {
+      if (hasServed) {
+        return false;
+      }
+      phase = Phase.GONE;
+    }
+    abandon(why);
+    return true;
+  }
+
+  /**
+   * Closes a shard that has served. That is done, just after {@code whenClean} has run, only if
+   * every edit of the epoch is in a recorded file.
+   */
+  synchronized CompletableFuture<CommandOutcome> close(Runnable whenClean) {
+    Shard shard = loaded;
+    if (phase == Phase.SERVING && shard != null) {
+      phase = Phase.CLOSING;
+      host.lifetime().start("close-shard", () -> drain(shard, whenClean));
+    }
+    return closed;
+  }
+
+  private void drain(Shard shard, Runnable whenClean) {
+    shard.stopWrites();
+    host.log().commit(); // so that its last edits do not wait for the beat
+    ledger
+        .whenRecorded(false)
+        .thenRun(
+            () -> {
+              stopServing("the epoch has been closed");
+              whenClean.run();
+              closed.complete(CommandOutcome.DONE);
+            });
+    host.flushWanted().raise();
+  }
+
+  /** Drops the shard at once, with whatever it has not flushed. Never blocks. */
+  void abandon(String why) {
+    stopServing(why);
+    closed.complete(new CommandOutcome.Failed(why));
+  }
+
+  private void stopServing(String why) {
+    Shard shard;
+    List<Requested> requested;
+    synchronized (this) {
+      phase = Phase.GONE;
+      shard = loaded;
+      loaded = null;
+      requested =
+          Stream.concat(Stream.ofNullable(lastFlush), Stream.ofNullable(lastCompaction)).toList();
+    }
+    if (shard != null) {
+      shard.abandon();
+    }
+    requested.forEach(it -> it.result().complete(new CommandOutcome.Failed(why)));
+    opened.complete(new CommandOutcome.Failed(why));
+  }
+
+  private record Requested(long request, CompletableFuture<CommandOutcome> result) {}
+
+  /** Ties the shard to the server's log and to the coordinator's record. */
+  private final class Link implements ShardHost {
+    private final AtomicLong changes = new AtomicLong();
+    private final LongConsumer progress;
+
+    Link(LongConsumer progress) {
+      this.progress = progress;
+    }
+
+    @Override
+    public void salvaged(long bytes) {
+      progress.accept(bytes);
+    }
+
+    @Override
+    public Schema schema() {
+      return schema.get();
+    }
+
+    @Override
+    public ClusterInstant now() {
+      return host.clock().now();
+    }
+
+    @Override
+    public long stampMicros() {
+      return host.clock().stampMicros();
+    }
+
+    @Override
+    public ClusterInstant expiry() {
+      return schema().limitsAge() ? host.clock().expiry() : now();
+    }
+
+    @Override
+    public ClusterInstant agreed() {
+      return host.clock().agreed();
+    }
+
+    @Override
+    public StoragePath newFilePath() {
+      return new StoragePath(
+          StorageLayout.sortedFile(epoch().value(), host.filesBegun().incrementAndGet()));
+    }
+
+    @Override
+    public void log(Edit edit) {
+      // In this order, so that whoever finds the edit in the log also finds it in the ledger.
+      ledger.logging(edit, host.log().end());
+      host.log().add(edit);
+    }
+
+    @Override
+    public void filesChanged(FileChange change) {
+      ledger.written(change);
+      var report = new CompletableFuture<Boolean>();
+      lastReport = report;
+      host.reports()
+          .report(
+              ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
+              isRecorded -> {
+                answered(change, isRecorded);
+                report.complete(isRecorded);
+              });
+    }
+
+    private void answered(FileChange change, boolean isRecorded) {
+      if (isRecorded) {
+        ledger.recorded(change);
+      } else if (phase != Phase.GONE) {
+        host.lifetime().end("the coordinator has ended " + epoch() + ", which it still served");
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.Signal;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.server.wal.WriteAheadLog;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What all the shards of one incarnation share.
+ *
+ * @param flushWanted raised when a command begins to wait for a flush
+ * @param flushesObeyed counts the commands to flush that are done
+ * @param filesBegun numbers the files, so that not even a second try at an open repeats a name
+ */
+public record HostingContext(
+    Lifetime lifetime,
+    ServerClock clock,
+    WriteAheadLog log,
+    FileReports reports,
+    Signal flushWanted,
+    AtomicLong flushesObeyed,
+    AtomicLong filesBegun) {
+  public HostingContext(
+      Lifetime lifetime, ServerClock clock, WriteAheadLog log, FileReports reports) {
+    this(
+        lifetime,
+        clock,
+        log,
+        reports,
+        new Signal(lifetime.environment()),
+        new AtomicLong(),
+        new AtomicLong());
+  }
+}

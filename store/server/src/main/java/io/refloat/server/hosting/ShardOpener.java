@@ -1,0 +1,176 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.recovery.RecoveryContext;
+import io.refloat.server.recovery.ReplaySources;
+import io.refloat.server.recovery.UnflushedEdits;
+import io.refloat.shard.OpenSpec;
+import io.refloat.shard.Shard;
+import io.refloat.shard.ShardContext;
+import io.refloat.shard.model.ReplaySource;
+import io.refloat.shard.run.WalBackedFiles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens shards in parallel. Those with much to replay queue apart from the rest, so a quiet shard
+ * never waits behind them. Replay computes for long, so it runs on dedicated threads, where it
+ * cannot hold up the requests of the shards that are serving.
+ */
+public final class ShardOpener {
+  private static final Logger log = LoggerFactory.getLogger(ShardOpener.class);
+
+  /** About a millisecond's work, which is not worth a thread. */
+  private static final long BRIEF_REPLAY_BYTES = 128 << 10;
+
+  private static final long LONG_REPLAY_BYTES = 2 << 20;
+
+  private final ShardContext context;
+  private final MemtableAccounting memory;
+  private final RecoveryContext heir;
+  private final WalBackedFiles rebuilt;
+  private final CacheWarmer warmer;
+  private final Lifetime lifetime;
+  private final Environment environment;
+  private final ServerCounters counters;
+  private final Semaphore shortOpens = new Semaphore(16, true);
+  private final Semaphore longOpens = new Semaphore(4, true);
+
+  public ShardOpener(
+      ShardContext context, MemtableAccounting memory, RecoveryContext heir, CacheWarmer warmer) {
+    this.warmer = warmer;
+    this.context = context;
+    this.memory = memory;
+    this.heir = heir;
+    this.rebuilt = memory.newRebuiltFiles(context.cache(), context.settings().blockBytes());
+    this.lifetime = heir.lifetime();
+    this.environment = lifetime.environment();
+    this.counters = heir.counters();
+  }
+
+  /** Returns at once. Each shard ends up serving, or gone. */
+  void open(List<HostedShard> shards) {
+    List<UnflushedEdits> bequests =
+        shards.stream().flatMap(shard -> shard.assignment().bequests().stream()).toList();
+    ReplaySources gathered =
+        heir.gather(bequests, () -> shards.stream().allMatch(HostedShard::isLeaving));
+    shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
+  }
+
+  /** The bytes of log that the server has read, gathered or replayed. */
+  long progress() {
+    return counters.logBytesSplit().sum() + counters.recoveryBytes().sum();
+  }
+
+  private void loadInTurn(HostedShard shard, ReplaySources gathered) throws InterruptedException {
+    List<UnflushedEdits> bequests = shard.assignment().bequests();
+    ReplaySources.Share share;
+    try {
+      share = gathered.await(bequests);
+    } catch (RuntimeException e) {
+      gathered.letGo(bequests);
+      fail(shard, e);
+      return;
+    }
+    shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
+    boolean salvages =
+        !shard.assignment().givenUp().isEmpty()
+            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().isEmpty());
+    Semaphore turns =
+        salvages || shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
+    memory.replayQueued();
+    turns.acquire();
+    Lifetime.Work load =
+        () -> {
+          try {
+            loadWhenThereIsRoom(shard, share);
+            share.hotLists().forEach(list -> warmer.warm(shard, list));
+          } finally {
+            gathered.letGo(bequests);
+            memory.replayEnded();
+            turns.release();
+          }
+        };
+    if (salvages || shard.ledger().replayBytes() > BRIEF_REPLAY_BYTES) {
+      lifetime.startDedicated("open-shard", load);
+    } else {
+      load.run();
+    }
+  }
+
+  private void loadWhenThereIsRoom(HostedShard shard, ReplaySources.Share share)
+      throws InterruptedException {
+    List<ReplaySource> inheritances = share.inheritances();
+    long inheritedBytes = share.bytes() + share.runTailBytes();
+    if (inheritedBytes == 0) {
+      load(shard, inheritances, 0, false);
+      return;
+    }
+    while (!shard.isLeaving()) {
+      boolean full = context.storage().space().isFull();
+      long promise =
+          full
+              ? memory.promiseWithoutSpilling(inheritedBytes)
+              : memory.promiseForReplay(inheritedBytes);
+      if (promise > 0) {
+        load(shard, inheritances, promise, full);
+        Shard loaded = shard.loaded();
+        memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
+        return;
+      }
+      environment.sleep(MemtableAccounting.LOOK_EVERY);
+    }
+  }
+
+  /** Nothing else has seen the shard yet, so whatever went wrong is dropped with it. */
+  private void fail(HostedShard shard, RuntimeException why) {
+    if (!shard.isLeaving() && !lifetime.isOver()) {
+      log.warn("Could not open {} at {}: {}", shard.id(), shard.epoch(), why.toString());
+    }
+    shard.abandon(why.toString());
+  }
+
+  private void load(
+      HostedShard shard,
+      List<ReplaySource> inheritances,
+      long replayMemoryBytes,
+      boolean storageIsFull) {
+    ShardAssignment given = shard.assignment();
+    var opening =
+        new OpenSpec(
+            given.epoch(),
+            given.range(),
+            given.files(),
+            inheritances,
+            replayMemoryBytes,
+            given.filesLostThroughEpoch(),
+            given.givenUp(),
+            storageIsFull ? Optional.of(rebuilt) : Optional.empty());
+    try {
+      shard.load(
+          Shard.open(
+              context,
+              opening,
+              shard.newShardHost(counters.recoveryBytes()::add),
+              shard::isLeaving));
+    } catch (RuntimeException e) {
+      fail(shard, e);
+      return;
+    }
+    counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
+    counters.editsReplayed().add(shard.ledger().replayEdits());
+    inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
+    long wait = given.serveFromNanos() - environment.nanos();
+    if (wait > 0) {
+      environment.after(Duration.ofNanos(wait), shard::serve);
+    } else {
+      shard.serve();
+    }
+  }
+}

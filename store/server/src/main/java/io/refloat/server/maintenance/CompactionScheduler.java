@@ -1,0 +1,120 @@
+package io.refloat.server.maintenance;
+
+import static java.util.Comparator.comparingInt;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.shard.model.Epoch;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Starts the compactions that are due, and holds them to the lowest rate that keeps up. Shards of
+ * one age reach their largest merges together, which flat out would take all of a server's network.
+ * So the rate begins low, and doubles for each file that any shard gains while it waits.
+ */
+final class CompactionScheduler {
+  private static final int AT_ONCE = 2;
+
+  /** Of output, for all together. It is several times what Tidewell's writes need. */
+  private static final long LEAST_BYTES_PER_SECOND = 8 << 20;
+
+  private static final int DOUBLINGS_FOR_AN_OPERATOR = 2;
+  private static final int DOUBLINGS_FOR_NO_LIMIT = 5;
+
+  /** Size tiers alone leave fewer, so this shard came with a debt, by a merge or a move. */
+  private static final int FILES_FOR_NO_LIMIT = 16;
+
+  /** A small compaction never waits, and a large one sleeps seldom. */
+  private static final long BURST_BYTES = 1 << 20;
+
+  private static final Backoff AFTER_FAILURE =
+      new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+
+  private final Environment environment;
+  private final ServerClock clock;
+  private final BackgroundJobs running;
+  private final PeriodicCompaction periodic = new PeriodicCompaction();
+  private Map<Epoch, Integer> filesWhenDue = Map.of();
+  private volatile int doublings;
+
+  // Guarded by this.
+  private long unpaidBytes;
+  private long paidUntilNanos;
+
+  CompactionScheduler(HostingContext host, LongAdder succeeded) {
+    environment = host.lifetime().environment();
+    running =
+        new BackgroundJobs(
+            "compaction", AFTER_FAILURE, host.lifetime(), host.flushWanted(), succeeded);
+    clock = host.clock();
+    paidUntilNanos = environment.nanos();
+  }
+
+  /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
+  void startDue(List<ShardSample> sights, boolean requestsWait) {
+    periodic.markDue(sights, clock.agreed().micros());
+    List<ShardSample> due =
+        sights.stream()
+            .filter(sight -> !sight.hosted().isLeaving())
+            .filter(
+                sight -> sight.hosted().wantsFullCompaction() || sight.shard().needsCompaction())
+            .sorted(comparingInt(ShardSample::files).reversed())
+            .toList();
+    setRate(due);
+    for (ShardSample sight : due) {
+      if (!requestsWait || sight.isBehind()) {
+        running.tryStart(
+            sight.hosted(), AT_ONCE, () -> sight.hosted().compact(sight.shard(), this::pace));
+      }
+    }
+  }
+
+  private void setRate(List<ShardSample> due) {
+    var stillDue = new HashMap<Epoch, Integer>();
+    int most = 0;
+    for (ShardSample sight : due) {
+      Epoch epoch = sight.hosted().epoch();
+      int atFirst = Math.min(filesWhenDue.getOrDefault(epoch, sight.files()), sight.files());
+      stillDue.put(epoch, atFirst);
+      most = Math.max(most, sight.files() - atFirst);
+      most = Math.max(most, sight.hosted().isCompactionAwaited() ? DOUBLINGS_FOR_AN_OPERATOR : 0);
+      most = Math.max(most, sight.files() >= FILES_FOR_NO_LIMIT ? DOUBLINGS_FOR_NO_LIMIT : 0);
+    }
+    filesWhenDue = stillDue;
+    doublings = most;
+  }
+
+  private void pace(long bytes) {
+    long waitNanos = charge(bytes);
+    try {
+      if (waitNanos > 0) {
+        environment.sleep(Duration.ofNanos(waitNanos));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the server is stopping");
+    }
+  }
+
+  /** Returns how long to wait for the burst before this one. Time that was not used is lost. */
+  private synchronized long charge(long bytes) {
+    int times = doublings;
+    unpaidBytes += times < DOUBLINGS_FOR_NO_LIMIT ? bytes : 0;
+    if (unpaidBytes < BURST_BYTES) {
+      return 0;
+    }
+    long now = environment.nanos();
+    long waitNanos = Math.max(paidUntilNanos - now, 0);
+    paidUntilNanos =
+        now + waitNanos + (long) (1e9 * unpaidBytes / (LEAST_BYTES_PER_SECOND << times));
+    unpaidBytes = 0;
+    return waitNanos;
+  }
+}

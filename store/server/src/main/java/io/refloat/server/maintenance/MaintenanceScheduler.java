@@ -1,0 +1,311 @@
+package io.refloat.server.maintenance;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
+import io.refloat.environment.Backoff;
+import io.refloat.server.hosting.FlushTracker;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.hosting.MemtableAccounting;
+import io.refloat.server.hosting.UnflushedWalBytes;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.shard.Shard;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageSpace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Looks over the shards several times a second, and starts the flushes and compactions due. */
+public final class MaintenanceScheduler {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /** A backlog comes and goes between looks, so it is over only when this many have seen none. */
+  private static final int QUIET_LOOKS = 10;
+
+  /** What is flushed for its age alone waits this many times as long while there is a backlog. */
+  private static final int LONGER_WHEN_BUSY = 6;
+
+  /** What waited for a recovery has been answered after this long, or has run out of time. */
+  private static final Duration LONGEST_BACKLOG = Duration.ofMinutes(1);
+
+  private static final int FLUSHES = 4;
+
+  /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
+  private static final int FLUSHES_WITH_AWAITED = 8;
+
+  private static final int FLUSHES_WITH_CLOSING = 16;
+
+  private static final int MAX_FILES_PER_SHARD = 64;
+
+  /** The clients' backlog comes first: a dead log is as durable as a file. */
+  private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
+
+  private static final double BEQUEST_BYTES_PER_SECOND = 2 << 20;
+
+  /** However small, a file costs the catalog a commit, and every survivor is an heir at once. */
+  private static final Duration LEAST_BETWEEN_BEQUESTS = Duration.ofSeconds(1);
+
+  /** On full disks a flush makes room, since it lets go of both the log and the runs. */
+  private static final Duration OLDEST_ON_FULL_DISKS = BEQUESTS_WAIT;
+
+  private static final Backoff AFTER_FAILED_FLUSH =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+
+  private final FlushThresholds thresholds;
+  private final HostedShards shards;
+  private final HostingContext host;
+  private final MemtableAccounting memory;
+  private final SharedStorage storage;
+  private final RequestScheduler scheduler;
+  private final BackgroundJobs flushes;
+  private final CompactionScheduler compactions;
+  private final DedupBudget retryBudget;
+  private volatile long neededLogOffset;
+  private volatile Set<Long> heavyInMemory = Set.of();
+  private volatile Set<Long> heavyInLog = Set.of();
+  private long nextBequestNanos;
+  private long backlogEndsNanos;
+  private int quietLooks = QUIET_LOOKS;
+
+  public MaintenanceScheduler(
+      FlushThresholds thresholds,
+      long retryMemoryBytes,
+      HostedShards shards,
+      HostingContext host,
+      MemtableAccounting memory,
+      SharedStorage storage,
+      RequestScheduler scheduler,
+      ServerCounters counters) {
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.thresholds = thresholds;
+    this.shards = shards;
+    this.host = host;
+    this.memory = memory;
+    Lifetime lifetime = host.lifetime();
+    nextBequestNanos = lifetime.environment().nanos();
+    backlogEndsNanos = nextBequestNanos;
+    retryBudget = new DedupBudget(retryMemoryBytes, lifetime);
+    flushes =
+        new BackgroundJobs(
+            "flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
+    compactions = new CompactionScheduler(host, counters.compactions());
+    lifetime.startDedicated("upkeep", this::lookUntilOver);
+    lifetime.startDedicated(
+        "run-keeper",
+        new MemtableCompactor(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
+  }
+
+  /**
+   * Why this server must take no writes to the table of {@code shard} for now, or null if it may.
+   * The last eighth below each limit is kept for the tables that have not filled it. Takes no lock.
+   */
+  public @Nullable String overload(HostedShard shard) {
+    long memoryLimit = thresholds.memoryLimit();
+    if (memory.isFull()
+        || (memory.tableBytes() >= memoryLimit - memoryLimit / 8
+            && heavyInMemory.contains(shard.table()))) {
+      return "the server's memory is full until it has flushed";
+    }
+    long logBytes = host.log().end().offset() - neededLogOffset;
+    long logLimit = thresholds.logLimit();
+    if (logBytes >= logLimit
+        || (logBytes >= logLimit - logLimit / 8 && heavyInLog.contains(shard.table()))) {
+      return "the server's log is too long until its flushes are recorded";
+    }
+    return null;
+  }
+
+  /** Takes no lock. */
+  public StorageSpace space() {
+    return storage.space();
+  }
+
+  public int flushesRunning() {
+    return flushes.running();
+  }
+
+  private void lookUntilOver() throws InterruptedException {
+    while (!host.lifetime().isOver()) {
+      memory.measure();
+      neededLogOffset = shards.oldestNeededIn(host.log()).offset();
+      List<ShardSample> sights = look();
+      boolean recovering = shards.all().stream().anyMatch(HostedShard::isInheriting);
+      scheduler.yieldToRecovery(recovering);
+      boolean busy = isBusy(isCatchingUp(recovering) || scheduler.hasBacklog());
+      findHeavyTables(sights);
+      flushAwaited(sights);
+      flushLargest(sights);
+      flushOverdue(sights, busy);
+      flushABequest(sights, busy);
+      if (!isExhausted()) {
+        compactions.startDue(sights, busy);
+      }
+      sights.forEach(sight -> sight.shard().reportCompactions());
+      retryBudget.enforce(sights.stream().map(ShardSample::shard).toList());
+      sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
+      host.flushWanted().await(LOOK_EVERY);
+    }
+  }
+
+  /**
+   * The backlog of a recovery waits in the clients, and shows here only as a slow log. That alone
+   * is no reason to wait: on slow storage it would put compactions off for ever.
+   */
+  private boolean isCatchingUp(boolean recovering) {
+    long now = host.lifetime().environment().nanos();
+    if (recovering) {
+      backlogEndsNanos = now + LONGEST_BACKLOG.toNanos();
+    }
+    return recovering || (now - backlogEndsNanos < 0 && host.log().isSlow());
+  }
+
+  private boolean isBusy(boolean now) {
+    quietLooks = now ? 0 : Math.min(quietLooks + 1, QUIET_LOOKS);
+    return quietLooks < QUIET_LOOKS;
+  }
+
+  private List<ShardSample> look() {
+    var sights = new ArrayList<ShardSample>();
+    for (HostedShard hosted : shards.all()) {
+      Shard shard = hosted.serving();
+      if (shard != null) {
+        UnflushedWalBytes.Tail unwritten = hosted.ledger().unwritten();
+        long pins = unwritten == null ? Long.MAX_VALUE : unwritten.from().offset();
+        sights.add(new ShardSample(hosted, shard, shard.usage(), pins));
+      }
+    }
+    return sights;
+  }
+
+  /** Only once a threshold has been passed, since an idle server looks just as often. */
+  private void findHeavyTables(List<ShardSample> sights) {
+    boolean memoryFills = memory.tableBytes() > thresholds.memoryBytes();
+    boolean logFills = host.log().end().offset() - neededLogOffset > thresholds.logBytes();
+    heavyInMemory = memoryFills ? aboveAverage(sights, ShardSample::memoryBytes) : Set.of();
+    heavyInLog =
+        logFills ? aboveAverage(sights, it -> it.hosted().ledger().unrecordedBytes()) : Set.of();
+  }
+
+  private static Set<Long> aboveAverage(
+      List<ShardSample> sights, ToLongFunction<ShardSample> bytes) {
+    Map<Long, Long> byTable =
+        sights.stream()
+            .collect(
+                Collectors.groupingBy(it -> it.hosted().table(), Collectors.summingLong(bytes)));
+    double average = byTable.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    byTable.values().removeIf(ofTable -> ofTable <= average);
+    return byTable.keySet();
+  }
+
+  /** A closing shard takes no writes meanwhile, so it goes first and has turns of its own. */
+  private void flushAwaited(List<ShardSample> sights) {
+    Map<Boolean, List<ShardSample>> byClosing =
+        sights.stream()
+            .filter(sight -> sight.hosted().ledger().isFlushAwaited())
+            .collect(partitioningBy(sight -> sight.hosted().isLeaving()));
+    requireNonNull(byClosing.get(true)).forEach(sight -> flush(sight, FLUSHES_WITH_CLOSING));
+    requireNonNull(byClosing.get(false)).forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
+  }
+
+  /**
+   * Frees the most memory with the fewest files. What a recovery has set aside does not count: it
+   * is mostly given back unused, and flushing would take processors from that very recovery.
+   */
+  private void flushLargest(List<ShardSample> sights) {
+    long excess = memory.tableBytes() - thresholds.memoryBytes();
+    if (excess <= 0) {
+      return;
+    }
+    sights.sort(comparingLong(ShardSample::memoryBytes).reversed());
+    for (ShardSample sight : sights) {
+      if (excess > 0
+          && sight.hosted().ledger().unwrittenBytes() > 0
+          && (flushes.isRunning(sight.hosted()) || flush(sight, FLUSHES))) {
+        excess -= sight.memoryBytes();
+      }
+    }
+  }
+
+  /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
+  private void flushOverdue(List<ShardSample> sights, boolean busy) {
+    StorageSpace space = space();
+    long end = host.log().end().offset();
+    long now = host.lifetime().environment().nanos();
+    sights.stream()
+        .filter(
+            sight ->
+                sight.pinsLogOffset() < end - thresholds.logBytesOf(sight.hosted().epoch(), space)
+                    || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
+                    || isOld(sight, now, space, busy))
+        .sorted(comparingLong(ShardSample::pinsLogOffset))
+        .forEach(sight -> flush(sight, FLUSHES));
+  }
+
+  /**
+   * Age alone adds no file to a shard that has too many: each would slow its reads, and so its
+   * compaction. And it lets a backlog go first.
+   */
+  private boolean isOld(ShardSample sight, long now, StorageSpace space, boolean busy) {
+    long age = thresholds.ageNanosOf(sight.hosted().epoch());
+    FlushTracker ledger = sight.hosted().ledger();
+    return space.isFull()
+        ? ledger.hasUnwrittenFromBefore(now - Math.min(age, OLDEST_ON_FULL_DISKS.toNanos()))
+        : ledger.hasUnwrittenFromBefore(now - patience(age, busy)) && !sight.isBehind();
+  }
+
+  private static long patience(long usualNanos, boolean busy) {
+    return busy ? LONGER_WHEN_BUSY * usualNanos : usualNanos;
+  }
+
+  /** Lets dead logs go, slowly enough that all heirs together are not noticed. */
+  private void flushABequest(List<ShardSample> sights, boolean busy) {
+    long now = host.lifetime().environment().nanos();
+    if (now - nextBequestNanos < 0) {
+      return;
+    }
+    long due = now - patience(BEQUESTS_WAIT.toNanos(), busy);
+    for (ShardSample sight : sights) {
+      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(due) && flush(sight, FLUSHES)) {
+        long rest =
+            (long) (sight.hosted().ledger().unrecordedBytes() / BEQUEST_BYTES_PER_SECOND * 1e9);
+        nextBequestNanos = now + Math.max(rest, LEAST_BETWEEN_BEQUESTS.toNanos());
+        return;
+      }
+    }
+  }
+
+  private boolean flush(ShardSample sight, int most) {
+    if (isExhausted() && sight.hosted().ledger().unwrittenBytes() > StorageSpace.SMALL_FILE_BYTES) {
+      return false;
+    }
+    return flushes.tryStart(sight.hosted(), most, () -> sight.hosted().flush(sight.shard()));
+  }
+
+  private boolean isExhausted() {
+    return space().level() == StorageSpace.Level.EXHAUSTED;
+  }
+
+  /** Replayed edits do not count, or a shard would come back from a recovery refusing writes. */
+  private @Nullable String overloadOf(ShardSample sight) {
+    UnflushedWalBytes.Tail unrecorded = sight.hosted().ledger().unrecorded();
+    if (unrecorded != null && unrecorded.bytes() >= thresholds.shardLimit()) {
+      return "the shard has too many unflushed edits";
+    }
+    if (sight.files() >= MAX_FILES_PER_SHARD && sight.shard().needsCompaction()) {
+      return "the shard has too many files until it is compacted";
+    }
+    return null;
+  }
+}

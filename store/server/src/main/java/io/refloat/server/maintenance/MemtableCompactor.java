@@ -1,0 +1,60 @@
+package io.refloat.server.maintenance;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.shard.Shard;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Keeps live tables small and runs few, whether or not the log is split ahead. Nothing waits for
+ * it: when it falls behind, tables are larger and each merge takes more runs.
+ */
+final class MemtableCompactor {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /**
+   * A run takes less heap than a live table. But every seal brings a merge nearer, and what is
+   * merged is split ahead again, so few shards should reach this between two rounds.
+   */
+  private static final long LARGEST_LIVE_TABLE_BYTES = 8 << 20;
+
+  private static final long SMALLEST_SEAL_BYTES = 512 << 10;
+
+  private final long liveTableBytes;
+  private final HostedShards shards;
+  private final Environment environment;
+
+  MemtableCompactor(FlushThresholds thresholds, HostedShards shards, Environment environment) {
+    this.liveTableBytes =
+        Math.clamp(thresholds.memoryBytes() / 8, SMALLEST_SEAL_BYTES, LARGEST_LIVE_TABLE_BYTES);
+    this.shards = shards;
+    this.environment = environment;
+  }
+
+  void keepUntilInterrupted() throws InterruptedException {
+    while (true) {
+      for (HostedShard hosted : shards.all()) {
+        Shard shard = hosted.serving();
+        if (shard != null && !hosted.isLeaving()) {
+          keep(hosted, shard);
+        }
+      }
+      environment.sleep(LOOK_EVERY);
+    }
+  }
+
+  private void keep(HostedShard hosted, Shard shard) throws InterruptedException {
+    try {
+      if (shard.liveTableBytes() >= liveTableBytes) {
+        shard.beginSeal().finish();
+      }
+      while (shard.needsMergeOfRuns()) {
+        shard.mergeRuns(hosted::isLeaving);
+      }
+    } catch (CancellationException ignored) {
+      // The shard is leaving, and its runs go with it.
+    }
+  }
+}

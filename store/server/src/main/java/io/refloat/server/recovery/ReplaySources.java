@@ -1,0 +1,86 @@
+package io.refloat.server.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.model.CheckpointedRun;
+import io.refloat.shard.model.ReplaySource;
+import io.refloat.shard.model.RunOutline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Turns the bequests of one command into what a shard is opened with. For any thread. */
+public final class ReplaySources {
+  private final Map<Long, WalTailFetcher> byDeadServer;
+
+  /**
+   * All that one shard inherits.
+   *
+   * @param bytes of log that it must replay
+   * @param edits in those bytes
+   * @param hotLists each reads which blocks were hot under one earlier owner
+   */
+  public record Share(
+      List<ReplaySource> inheritances,
+      long bytes,
+      long edits,
+      List<Supplier<List<HotBlocks.Batch>>> hotLists) {
+    /** The size of the runs, which are read where they lie and not replayed. */
+    public long runBytes() {
+      return outlines().mapToLong(RunOutline::bytes).sum();
+    }
+
+    /** The size of what is read in order to open the runs. */
+    public long runTailBytes() {
+      return outlines().mapToLong(RunOutline::tailBytes).sum();
+    }
+
+    private Stream<RunOutline> outlines() {
+      return inheritances.stream().flatMap(it -> it.runs().stream()).map(CheckpointedRun::outline);
+    }
+  }
+
+  ReplaySources(Map<Long, WalTailFetcher> byDeadServer) {
+    this.byDeadServer = byDeadServer;
+  }
+
+  /** Waits for the logs that one shard's bequests are in, and for no other. Throws if one fails. */
+  public Share await(List<UnflushedEdits> bequests) throws InterruptedException {
+    var inheritances = new ArrayList<ReplaySource>();
+    var hotLists = new ArrayList<Supplier<List<HotBlocks.Batch>>>();
+    long bytes = 0;
+    long edits = 0;
+    for (UnflushedEdits bequest : bequests) {
+      List<CheckpointedRun> runs = gatheringOf(bequest).runsOf(bequest);
+      gatheringOf(bequest).hotBlocksOf(bequest).ifPresent(hotLists::add);
+      WalTail tail = gatheringOf(bequest).await(bequest.epoch());
+      WalTailReader contents = tail.contents();
+      inheritances.add(
+          new ReplaySource(
+              bequest.epoch(),
+              bequest.range(),
+              bequest.flushedThrough(),
+              runs,
+              contents,
+              tail.bufferBytes(),
+              contents::again,
+              bequest.log().hasHoles(),
+              gatheringOf(bequest).lostRuns()));
+      bytes += tail.bytes();
+      edits += tail.edits();
+    }
+    return new Share(inheritances, bytes, edits, hotLists);
+  }
+
+  /** Must be called for each shard, when its replay has ended or will never begin. */
+  public void letGo(List<UnflushedEdits> bequests) {
+    bequests.forEach(bequest -> gatheringOf(bequest).letGo(bequest.epoch()));
+  }
+
+  private WalTailFetcher gatheringOf(UnflushedEdits bequest) {
+    return requireNonNull(byDeadServer.get(bequest.log().incarnation()));
+  }
+}

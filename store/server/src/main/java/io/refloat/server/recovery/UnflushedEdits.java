@@ -1,0 +1,11 @@
+package io.refloat.server.recovery;
+
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+
+/**
+ * The edits of one epoch after {@code flushedThrough}, which are still in a dead server's log.
+ *
+ * @param range only rows in here count
+ */
+public record UnflushedEdits(FencedWal log, Epoch epoch, KeyRange range, long flushedThrough) {}

@@ -1,0 +1,148 @@
+package io.refloat.server.recovery;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.FetchEditsReply;
+import io.refloat.protocol.control.FetchEditsRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.server.recovery.FencedWal.Splitter;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Where an heir gets the stretches of one dead log: from the splitter whose turn it is, else from
+ * another, else from the log itself. All heirs fall back in the same order, so a lost splitter
+ * costs one more read of its stretches and not one for each heir. For any thread.
+ */
+final class WalSpanSource {
+  /** Not counting those that had been left already, which cost no time. */
+  private static final int SPLITTERS_TRIED = 2;
+
+  private static final Duration JUDGE_EVERY = Duration.ofMillis(100);
+
+  /** Only a last resort: it is the {@link SlowSplitterDetector} that ends a wait. */
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+  private final FencedWal dead;
+  private final RecoveryContext heir;
+  private final Environment environment;
+  private final SlowSplitterDetector watch;
+
+  WalSpanSource(FencedWal dead, RecoveryContext heir) {
+    this.dead = dead;
+    this.heir = heir;
+    this.environment = heir.lifetime().environment();
+    this.watch =
+        new SlowSplitterDetector(
+            environment,
+            heir.slowSplitters(),
+            () -> heir.lifetime().start("time-log-read", this::timeOwnRead));
+  }
+
+  /**
+   * The groups of the stretch at {@code index}, each in one buffer. It throws only if the heir
+   * cannot read it either.
+   */
+  List<EditGroup> fetch(int index, SortedMap<Long, Long> flushedThrough, long allowanceBytes)
+      throws InterruptedException {
+    var wanted =
+        new EditQuery(dead.incarnation(), dead.tail().get(index), flushedThrough, allowanceBytes);
+    int tried = 0;
+    for (Splitter splitter : dead.splittersOf(index)) {
+      if (splitter.incarnation() == heir.incarnation() || tried == SPLITTERS_TRIED) {
+        break;
+      }
+      if (!watch.hasLeft(splitter)) {
+        tried++;
+        Optional<List<EditGroup>> groups = ask(splitter, wanted);
+        if (groups.isPresent()) {
+          return groups.get();
+        }
+      }
+    }
+    Optional<List<EditGroup>> groups = Optional.empty();
+    while (groups.isEmpty()) {
+      groups = heir.stretches().take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN);
+    }
+    return groups.get().stream().map(EditGroup::joined).toList();
+  }
+
+  /** Begins to fetch one epoch's edits in a stretch that has some, however many they are. */
+  CompletableFuture<ByteBuffer> fetchWhole(int index, long epoch, long flushedThrough) {
+    var content = new CompletableFuture<ByteBuffer>();
+    var only = new TreeMap<>(Map.of(epoch, flushedThrough));
+    heir.lifetime()
+        .start(
+            "fetch-edits",
+            () -> {
+              try {
+                content.complete(
+                    fetch(index, only, Long.MAX_VALUE).getFirst().content().getFirst());
+              } catch (RuntimeException e) {
+                content.completeExceptionally(e);
+              }
+            });
+    return content;
+  }
+
+  /** Reads the longest stretch and keeps nothing. The cache would hide how long that takes. */
+  private void timeOwnRead() throws InterruptedException {
+    long start = environment.nanos();
+    Span longest = Collections.max(dead.tail(), Comparator.comparingLong(Span::bytes));
+    var path = new StoragePath(StorageLayout.serverLog(dead.incarnation()));
+    try {
+      new WalSpanReader(path, longest, heir.storage(), environment)
+          .forEach(entry -> heir.counters().logBytesSplit().add(entry.length));
+      watch.ownReadTook(environment.nanos() - start);
+    } catch (StorageException _) {
+      watch.ownReadFailed();
+    }
+  }
+
+  private Optional<List<EditGroup>> ask(Splitter splitter, EditQuery wanted)
+      throws InterruptedException {
+    FetchEditsRequest request = RecoveryWire.encode(splitter, wanted);
+    try (SlowSplitterDetector.Fetch fetch = watch.begin(splitter)) {
+      Optional<FetchEditsReply> reply;
+      do {
+        reply = call(splitter, request, fetch);
+      } while (reply.isPresent() && reply.get().getWorking() && fetch.isWorthWaitingFor());
+      reply = reply.filter(it -> !it.getWorking());
+      reply.ifPresent(_ -> heir.counters().stretchesFetched().increment());
+      return reply.map(RecoveryWire::decode);
+    }
+  }
+
+  /** Empty if the splitter has been left. */
+  private Optional<FetchEditsReply> call(
+      Splitter splitter, FetchEditsRequest request, SlowSplitterDetector.Fetch fetch)
+      throws InterruptedException {
+    CompletableFuture<FetchEditsReply> call =
+        heir.network()
+            .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
+    do {
+      try {
+        return Optional.of(environment.await(call, JUDGE_EVERY));
+      } catch (ExecutionException e) {
+        fetch.leave(String.valueOf(e.getCause()));
+      } catch (TimeoutException _) {
+        // Time to see how the others are doing.
+      }
+    } while (fetch.isWorthWaitingFor());
+    call.cancel(false);
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,211 @@
+package io.refloat.server.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's work as a splitter. It reads a stretch when the first heir asks for it, and keeps it
+ * until the others have had their part. It is only a cache: whatever it has dropped, it reads
+ * again. For any thread.
+ */
+public final class WalSplitter {
+  private static final Logger log = LoggerFactory.getLogger(WalSplitter.class);
+  static final int READ_AT_ONCE = 3;
+
+  /** However small they are. Beyond this the oldest go, as they do for want of memory. */
+  private static final int MOST_KEPT = 1_024;
+
+  private static final int MOST_QUEUED = 4_096;
+
+  /** While memory is short, a quick heir waits for a slow one, to save a second read. */
+  private static final Duration LONGEST_WAIT_FOR_HEIRS = Duration.ofMillis(500);
+
+  private static final Duration KEPT_USUALLY = Duration.ofSeconds(15);
+  private static final Duration LOOK_FOR_ROOM_EVERY = Duration.ofMillis(10);
+
+  private final SharedStorage storage;
+  private final LongSupplier memoryBytes;
+  private final Lifetime lifetime;
+  private final Environment environment;
+  private final ServerCounters counters;
+  private final Semaphore turns = new Semaphore(READ_AT_ONCE, true);
+
+  /** The one asked for longest ago comes first. Guarded by this, as are the slots' fields. */
+  private final LinkedHashMap<Key, Slot> slots = new LinkedHashMap<>();
+
+  private record Key(long dead, Span stretch) {}
+
+  private static final class Slot {
+    final Key key;
+    final CompletableFuture<SplitWalSpan> split = new CompletableFuture<>();
+    @Nullable SplitWalSpan ready;
+    boolean hasRoom;
+    long askedNanos;
+    long keptNanos;
+
+    Slot(Key key) {
+      this.key = key;
+    }
+
+    long bytes() {
+      if (ready != null) {
+        return ready.bytes();
+      }
+      return hasRoom ? bytesWhileRead() : 0;
+    }
+
+    /** The entries as storage returns them, and their copies, which are grouped. */
+    long bytesWhileRead() {
+      return 2 * key.stretch().bytes();
+    }
+  }
+
+  /** Holds about {@code memoryBytes}, or one stretch if that is more. */
+  public WalSplitter(
+      SharedStorage storage, LongSupplier memoryBytes, Lifetime lifetime, ServerCounters counters) {
+    this.storage = storage;
+    this.memoryBytes = memoryBytes;
+    this.lifetime = lifetime;
+    this.environment = lifetime.environment();
+    this.counters = counters;
+  }
+
+  /**
+   * The wanted edits, or empty if they are not ready within {@code wait}: then ask again.
+   *
+   * @throws StatusRuntimeException if the stretch cannot be read whole
+   */
+  public Optional<List<EditGroup>> take(EditQuery wanted, Duration wait)
+      throws InterruptedException {
+    try {
+      return environment.await(slotFor(wanted).split, wait).take(wanted);
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      throw Status.ABORTED.withDescription(e.getMessage()).asRuntimeException();
+    }
+  }
+
+  private synchronized Slot slotFor(EditQuery wanted) {
+    var key = new Key(wanted.dead(), wanted.stretch());
+    Slot known = slots.get(key);
+    if (known == null && turns.getQueueLength() >= MOST_QUEUED) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription("too many stretches of log are waiting to be split here")
+          .asRuntimeException();
+    }
+    boolean usable = known != null && (known.ready == null || known.ready.stillHas(wanted));
+    Slot slot = usable ? requireNonNull(known) : begin(key);
+    slot.askedNanos = environment.nanos();
+    slots.putLast(key, slot);
+    return slot;
+  }
+
+  private Slot begin(Key key) {
+    var slot = new Slot(key);
+    lifetime.start(
+        "queue-to-split",
+        () -> {
+          turns.acquire();
+          while (!makeRoomFor(slot)) {
+            environment.sleep(LOOK_FOR_ROOM_EVERY);
+          }
+          lifetime.startDedicated("split-stretch", () -> split(slot));
+        });
+    return slot;
+  }
+
+  private synchronized boolean makeRoomFor(Slot next) {
+    long held = slots.values().stream().mapToLong(Slot::bytes).sum();
+    long most = Math.max(memoryBytes.getAsLong() - next.bytesWhileRead(), 0);
+    long kept = slots.values().stream().filter(slot -> slot.hasRoom).count();
+    Iterator<Slot> oldest = slots.values().iterator();
+    while ((held > most || kept >= MOST_KEPT) && oldest.hasNext()) {
+      Slot slot = oldest.next();
+      if (slot.ready != null && isIdle(slot)) {
+        held -= slot.bytes();
+        kept--;
+        oldest.remove();
+      }
+    }
+    next.hasRoom = held <= most && kept < MOST_KEPT;
+    return next.hasRoom;
+  }
+
+  private void split(Slot slot) throws InterruptedException {
+    var path = new StoragePath(StorageLayout.serverLog(slot.key.dead()));
+    var entries = new SplitWalSpan.Builder();
+    long start = environment.nanos();
+    try {
+      new WalSpanReader(path, slot.key.stretch(), storage, environment)
+          .forEach(
+              entry -> {
+                counters.logBytesSplit().add(entry.length);
+                entries.add(entry);
+              });
+      SplitWalSpan split = entries.build();
+      keep(slot, split, environment.nanos() - start);
+      slot.split.complete(split);
+    } catch (RuntimeException e) {
+      // A split shares no memory with the shards, so even a bug in it is no reason to give up.
+      log.warn(
+          "Could not split {} from entry {}: {}", path, slot.key.stretch().first(), e.toString());
+      forget(slot);
+      slot.split.completeExceptionally(e);
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Keeping it longer than it takes to read as many as fit would cost more than it could save. */
+  private synchronized void keep(Slot slot, SplitWalSpan split, long readNanos) {
+    double fitting = Math.max((double) memoryBytes.getAsLong() / (split.bytes() + 1), 1);
+    slot.keptNanos =
+        (long) Math.min(readNanos * fitting, (double) LONGEST_WAIT_FOR_HEIRS.toNanos());
+    slot.ready = split;
+    slot.askedNanos = environment.nanos();
+    Key key = slot.key; // The alarm must not keep a dropped stretch in memory.
+    environment.after(KEPT_USUALLY, () -> expire(key));
+  }
+
+  private synchronized void expire(Key key) {
+    Slot slot = slots.get(key);
+    if (slot != null && slot.ready != null) {
+      if (isIdle(slot)) {
+        slots.remove(key);
+      } else {
+        environment.after(KEPT_USUALLY, () -> expire(key));
+      }
+    }
+  }
+
+  private synchronized void forget(Slot slot) {
+    slots.remove(slot.key, slot);
+  }
+
+  private boolean isIdle(Slot slot) {
+    return environment.nanos() - slot.askedNanos >= slot.keptNanos;
+  }
+}

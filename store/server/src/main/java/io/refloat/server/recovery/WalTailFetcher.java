@@ -1,0 +1,257 @@
+package io.refloat.server.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.server.checkpoint.CheckpointReader;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.model.CheckpointedRun;
+import io.refloat.shard.model.Epoch;
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One heir's work on the tail of one dead log, for all the shards of one command. It asks for each
+ * stretch once. Every heir goes in the same order, so a splitter need not keep a stretch long.
+ *
+ * <p>If the edits do not all fit in memory, more passes follow, each for as many whole shards as
+ * do. Were each shard to fetch its own, the log would be read once for every one of them. Only a
+ * shard that is too heavy for a pass does that, as its replay goes along.
+ */
+final class WalTailFetcher {
+  private static final int LEAST_AT_ONCE = 3;
+
+  /** More would only share the heir's link, so that each took longer. */
+  private static final int MOST_AT_ONCE = 32;
+
+  /** So that a splitter reads one stretch while it hands out another. */
+  private static final int AT_ONCE_PER_SPLITTER = 2;
+
+  /** A replay may read ahead by this part of the allowance, which it reserves for itself. */
+  private static final int READ_AHEAD_SHARES = 6;
+
+  private final FencedWal log;
+  private final RecoveryContext heir;
+  private final BooleanSupplier cancelled;
+  private final WalSpanSource source;
+  private final Optional<CheckpointReader> manifest;
+  private final SortedMap<Long, Long> flushedThrough = new TreeMap<>();
+  private final SortedMap<Long, WalTail> tails = new TreeMap<>();
+  private final long allowance;
+  private final int lanes;
+
+  /** Takes memory, which {@link #letGo} must give back for each of the bequests, all of one log. */
+  WalTailFetcher(List<UnflushedEdits> bequests, RecoveryContext heir, BooleanSupplier cancelled) {
+    this.log = bequests.getFirst().log();
+    this.heir = heir;
+    this.cancelled = cancelled;
+    source = new WalSpanSource(log, heir);
+    manifest =
+        log.manifest()
+            .map(
+                at ->
+                    new CheckpointReader(
+                        heir.storage(), log.incarnation(), at, log.survivingRuns()));
+    bequests.forEach(
+        it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
+    // Twice, since the sizes of stretches are only estimates.
+    allowance = heir.memory().hold(2 * log.tailBytes());
+    long readAhead = allowance / READ_AHEAD_SHARES;
+    var readers = new HashMap<Long, Integer>();
+    bequests.forEach(it -> readers.merge(it.epoch().value(), 1, Integer::sum));
+    readers.forEach(
+        (epoch, count) -> {
+          long flushed = requireNonNull(flushedThrough.get(epoch));
+          tails.put(epoch, new WalTail(epoch, flushed, count, source, heir, readAhead));
+        });
+    int useful =
+        Math.clamp(
+            (long) AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE, MOST_AT_ONCE);
+    lanes = Math.clamp(log.tail().size(), 1, useful);
+  }
+
+  void start() {
+    heir.lifetime().start("gather-edits", this::gather);
+  }
+
+  Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(UnflushedEdits bequest) {
+    return manifest.flatMap(it -> it.hotBlocksOf(bequest.epoch()));
+  }
+
+  /**
+   * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
+   * that open the runs begin at once, if there is memory to keep them until the shard's turn.
+   */
+  List<CheckpointedRun> runsOf(UnflushedEdits bequest) {
+    List<CheckpointedRun> runs =
+        manifest.map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough())).orElse(List.of());
+    long wanted = runs.stream().mapToLong(run -> run.outline().tailBytes()).sum();
+    long granted = heir.memory().hold(wanted);
+    if (granted < wanted) {
+      heir.memory().release(granted);
+      return runs;
+    }
+    tailOf(bequest.epoch().value()).alsoHold(granted);
+    return runs.stream().map(CheckpointedRun::prefetched).toList();
+  }
+
+  Map<StoragePath, List<FileRemains>> lostRuns() {
+    return manifest.map(it -> it.remainsOf(log.lostRuns())).orElse(Map.of());
+  }
+
+  /** Waits until the epoch's replay can begin, and throws if a stretch could not be read. */
+  WalTail await(Epoch epoch) throws InterruptedException {
+    WalTail tail = tailOf(epoch.value());
+    try {
+      tail.ready.get();
+      return tail;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(
+          "cannot read the log of incarnation " + log.incarnation() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** One bequest of this epoch has been replayed, or never will be. */
+  void letGo(Epoch epoch) {
+    WalTail tail = tailOf(epoch.value());
+    tail.ready.whenComplete((_, _) -> tail.letGo());
+  }
+
+  private void gather() throws InterruptedException {
+    try {
+      gatherWhatFits();
+      var incomplete = new ArrayDeque<WalTail>();
+      for (WalTail tail : tails.values()) {
+        long missing = tail.missingBytes();
+        if (missing == 0 || missing > heir.memory().passBytes()) {
+          tail.ready.complete(null);
+        } else {
+          incomplete.add(tail);
+        }
+      }
+      while (!incomplete.isEmpty()) {
+        heir.memory().awaitReplays();
+        complete(takeNextPass(incomplete));
+      }
+    } catch (RuntimeException e) {
+      tails.values().forEach(tail -> tail.ready.completeExceptionally(e));
+    }
+  }
+
+  private void gatherWhatFits() throws InterruptedException {
+    var gathered = new AtomicLong();
+    try {
+      forEachStretch(
+          stretch -> {
+            long bytes = log.tail().get(stretch).bytes();
+            long share = (long) ((double) allowance * bytes / Math.max(log.tailBytes(), 1));
+            for (EditGroup group : source.fetch(stretch, flushedThrough, share)) {
+              gathered.addAndGet(tailOf(group.epoch()).add(stretch, group));
+            }
+            heir.counters().recoveryBytes().add(bytes);
+          });
+    } finally {
+      heir.memory().release(allowance - gathered.get());
+      heir.counters().tailsReadMicros().set(heir.lifetime().environment().wallMicros());
+    }
+  }
+
+  /** The first few, with memory for all that they lack. The last give up theirs for that. */
+  private List<WalTail> takeNextPass(Deque<WalTail> incomplete) {
+    long room = heir.memory().hold(incomplete.stream().mapToLong(WalTail::missingBytes).sum());
+    var donors = new ArrayDeque<>(incomplete);
+    var pass = new ArrayList<WalTail>();
+    for (WalTail next : incomplete) {
+      donors.remove(next);
+      while (next.missingBytes() > room && !donors.isEmpty()) {
+        room += donors.removeLast().dropEdits();
+      }
+      if (next.missingBytes() > room) {
+        break;
+      }
+      room -= next.missingBytes();
+      next.alsoHold(next.missingBytes());
+      pass.add(next);
+    }
+    heir.memory().release(room);
+    if (pass.isEmpty()) {
+      incomplete.removeFirst().ready.complete(null); // it will fetch its own
+    }
+    pass.forEach(_ -> incomplete.removeFirst());
+    return pass;
+  }
+
+  private void complete(List<WalTail> pass) throws InterruptedException {
+    forEachStretch(
+        stretch -> {
+          var wanted = new TreeMap<Long, Long>();
+          pass.stream()
+              .filter(tail -> tail.lacks(stretch))
+              .forEach(tail -> wanted.put(tail.epoch, tail.flushedThrough));
+          if (!wanted.isEmpty()) {
+            source
+                .fetch(stretch, wanted, Long.MAX_VALUE)
+                .forEach(group -> tailOf(group.epoch()).fill(stretch, group));
+          }
+        });
+    pass.forEach(tail -> tail.ready.complete(null));
+  }
+
+  private interface StretchWork {
+    void run(int stretch) throws InterruptedException;
+  }
+
+  /** Several at a time, in order. Returns or throws only when none is under way. */
+  private void forEachStretch(StretchWork work) throws InterruptedException {
+    var next = new AtomicInteger();
+    var failure = new AtomicReference<@Nullable RuntimeException>();
+    var ended = new CountDownLatch(lanes);
+    Lifetime.Work lane =
+        () -> {
+          try {
+            for (int i = next.getAndIncrement();
+                i < log.tail().size() && failure.get() == null;
+                i = next.getAndIncrement()) {
+              if (cancelled.getAsBoolean()) {
+                throw new CancellationException("no shard waits for these edits any more");
+              }
+              work.run(i);
+            }
+          } catch (RuntimeException e) {
+            failure.set(e);
+          }
+          ended.countDown();
+        };
+    for (int i = 1; i < lanes; i++) {
+      heir.lifetime().start("gather-edits", lane);
+    }
+    lane.run();
+    ended.await();
+    RuntimeException failed = failure.get();
+    if (failed != null) {
+      throw failed;
+    }
+  }
+
+  private WalTail tailOf(long epoch) {
+    return requireNonNull(tails.get(epoch), "edits of an epoch that was not asked for");
+  }
+}

@@ -1,0 +1,200 @@
+package io.refloat.server.rpc;
+
+import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Message;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShardId;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.lifecycle.Witnesses;
+import io.refloat.server.rpc.PendingCall.Tickets;
+import io.refloat.server.scheduling.RequestScheduler;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The door for clients: admits each call that there is room for, and refuses the rest at once. */
+public final class DataService {
+  /** A request is held as it was parsed, as a shard takes it, as an edit and in the log's entry. */
+  private static final int HEAP_PER_WIRE_BYTE = 4;
+
+  /** The objects around a call or an item, with a parked thread's if it has one. */
+  private static final int HEAP_PER_ITEM = 1 << 10;
+
+  private static final int HEAP_PER_PART = 256;
+
+  private final Supplier<@Nullable Desk> current;
+  private final Witnesses witnesses;
+  private final RequestScheduler scheduler;
+  private final Environment environment;
+  private final RequestMetrics tally;
+  private final Tickets<WriteReply> writeTickets = new Tickets<>();
+  private final Tickets<ReadReply> readTickets = new Tickets<>();
+  private final Tickets<ScanReply> scanTickets = new Tickets<>();
+
+  /** What one incarnation offers to clients. */
+  public record Desk(HostedShards shards, WriteHandler writes, ReadHandler reads) {
+    private long tableOf(long shardId) {
+      HostedShard hosted = shards.find(new HostedShardId(shardId));
+      return hosted == null ? NO_TABLE : hosted.table();
+    }
+
+    private boolean limitsAge(long shardId) {
+      HostedShard hosted = shards.find(new HostedShardId(shardId));
+      return hosted != null && hosted.schema().limitsAge();
+    }
+
+    private boolean limitsAge(RowOperations<?, ?> operations) {
+      return IntStream.range(0, operations.count())
+          .anyMatch(index -> limitsAge(operations.item(index).shardId()));
+    }
+  }
+
+  /**
+   * @param current gives null between incarnations
+   */
+  public DataService(
+      Supplier<@Nullable Desk> current,
+      Witnesses witnesses,
+      RequestScheduler scheduler,
+      Environment environment,
+      ServerCounters counters) {
+    this.current = current;
+    this.witnesses = witnesses;
+    this.scheduler = scheduler;
+    this.environment = environment;
+    this.tally = new RequestMetrics(counters, environment);
+  }
+
+  /** Of each method's large requests, {@code arrivingBytes} may be on their way in. */
+  public void addTo(Routes routes, long arrivingBytes) {
+    routes
+        .add(DataGrpc.getWriteMethod(), arrivingBytes, scheduler::hasRoomFor, this::write)
+        .add(DataGrpc.getReadMethod(), arrivingBytes, scheduler::hasRoomFor, this::read)
+        .add(DataGrpc.getScanMethod(), arrivingBytes, scheduler::hasRoomFor, this::scan);
+  }
+
+  private CompletableFuture<WriteReply> write(WriteRequest request) {
+    checkBatch(request.getChangesCount());
+    Desk desk = current.get();
+    CompletableFuture<WriteReply> reply;
+    if (request.getTicket() != 0) {
+      reply = writeTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(WriteHandler.refuse(request, RequestRefusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? writeTickets : null;
+      reply = admit(request, desk, desk.writes().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
+  }
+
+  private CompletableFuture<ReadReply> read(ReadRequest request) {
+    checkBatch(request.getGetsCount());
+    Desk desk = current.get();
+    CompletableFuture<ReadReply> reply;
+    if (request.getTicket() != 0) {
+      reply = readTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(ReadHandler.refuse(request, RequestRefusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? readTickets : null;
+      reply = admit(request, desk, desk.reads().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
+  }
+
+  private CompletableFuture<ScanReply> scan(ScanRequest request) {
+    Desk desk = current.get();
+    CompletableFuture<ScanReply> reply;
+    if (request.getTicket() != 0) {
+      reply = scanTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(ReadHandler.refuse(RequestRefusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? scanTickets : null;
+      reply = admit(request, desk, desk.reads().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
+  }
+
+  /** Even a refusal is many times the size of an empty item, so such a batch gets just one. */
+  private static void checkBatch(int items) {
+    if (items > Limits.MAX_BATCH_ITEMS) {
+      throw new IllegalArgumentException(
+          "a batch has at most " + Limits.MAX_BATCH_ITEMS + " items, not " + items);
+    }
+  }
+
+  /** A client mixes tables only in small calls, so the first item may speak for the rest. */
+  private <A, R> CompletableFuture<R> admit(
+      Message request, Desk desk, RowOperations<A, R> operations, @Nullable Tickets<R> tickets) {
+    long table = operations.count() == 0 ? NO_TABLE : desk.tableOf(operations.item(0).shardId());
+    Runnable release = scheduler.admit(table, heapBytes(request, operations));
+    if (release == null) {
+      return completedFuture(refuseAll(operations, RequestRefusals.BUSY, table));
+    }
+    var reply = new TrackedReply<R>();
+    var terms =
+        new PendingCall.Terms<>(
+            tickets, () -> loadOf(table), scheduler::areReadsWaitingForMemory, release);
+    var call = new PendingCall<>(operations, terms, environment, reply);
+    call.endWithTheCallerOf(reply);
+    call.keepCallerWaiting();
+    var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
+    Consumer<Boolean> run =
+        hasTime -> {
+          boolean lacksStamps = operations.stamps() && !witnesses.mayStamp();
+          LongPredicate lacksTime = shard -> lacksStamps || (!hasTime && desk.limitsAge(shard));
+          scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
+        };
+    if (desk.limitsAge(operations)
+        || witnesses.isAfterAGap()
+        || (operations.stamps() && (!witnesses.mayStamp() || witnesses.mayHaveBeenSuspended()))) {
+      witnesses.confirm().thenAccept(run);
+    } else {
+      run.accept(false);
+    }
+    return reply;
+  }
+
+  private Progress.Builder loadOf(long table) {
+    return Progress.newBuilder()
+        .setCreditBytes(scheduler.credit(table))
+        .setShortOfProcessors(scheduler.isShortOfProcessors(table));
+  }
+
+  private static long heapBytes(Message request, RowOperations<?, ?> operations) {
+    return (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize()
+        + HEAP_PER_ITEM * (operations.count() + 1L)
+        + HEAP_PER_PART * operations.parts();
+  }
+
+  private <A, R> R refuseAll(RowOperations<A, R> operations, Refusal refusal, long table) {
+    return operations.reply(
+        Collections.nCopies(operations.count(), operations.refused(refusal)),
+        loadOf(table).build());
+  }
+}

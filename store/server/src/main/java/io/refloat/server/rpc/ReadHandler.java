@@ -1,0 +1,244 @@
+package io.refloat.server.rpc;
+
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.SelectionOrBuilder;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.wal.ReadLease;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Selection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets and scans. The lease is confirmed after the data has been read, never before: the server may
+ * be paused between any two steps.
+ */
+public final class ReadHandler {
+  private static final Logger log = LoggerFactory.getLogger(ReadHandler.class);
+
+  /** A reply takes no further row once it holds this much, and a larger row is cut. */
+  static final int REPLY_BYTES = 1 << 20;
+
+  /** Not every caller lets a column be cut, and one with many versions could outgrow a reply. */
+  private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
+
+  private final HostedShards shards;
+  private final ReadLease lease;
+
+  public ReadHandler(HostedShards shards, ReadLease lease) {
+    this.shards = shards;
+    this.lease = lease;
+  }
+
+  RowOperations<Got, ReadReply> of(ReadRequest request) {
+    return new Gets(request.getGetsList());
+  }
+
+  RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
+    return new ScanPage(request);
+  }
+
+  /** The answers, which have been read already, if the lease holds from now on. May wait. */
+  private <A> List<A> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf, A notHere) {
+    List<A> answers = read.stream().map(Supplier::get).toList();
+    boolean needsLease = answers.stream().map(refusalOf).anyMatch(ReadHandler::isFinal);
+    return !needsLease || lease.confirm() ? answers : Collections.nCopies(answers.size(), notHere);
+  }
+
+  /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
+  private static boolean isFinal(Refusal refusal) {
+    return refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED
+        || refusal.getReason() == Refusal.Reason.INVALID;
+  }
+
+  static ReadReply refuse(ReadRequest request, Refusal refusal) {
+    return ReadReply.newBuilder()
+        .addAllResults(Collections.nCopies(request.getGetsCount(), refused(refusal)))
+        .build();
+  }
+
+  static ScanReply refuse(Refusal refusal) {
+    return ScanReply.newBuilder().setRefusal(refusal).build();
+  }
+
+  private Got get(Get get, ReadScope scope) {
+    try {
+      byte[] key = RequestWire.row(get.getRow());
+      Selection selection = RequestWire.selection(get.getSelection());
+      return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
+        case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
+        case OwnershipCheck.Here here -> {
+          var row =
+              ReplyWire.row(here.shard().getCuttingColumns(key, selection, REPLY_BYTES, scope));
+          checkFits(row.getSerializedSize());
+          yield Got.newBuilder().setRow(row).build();
+        }
+      };
+    } catch (RuntimeException e) {
+      return refused(refusalFor(e, scope));
+    }
+  }
+
+  private ScanReply page(ScanRequest request, ReadScope scope) {
+    try {
+      ScanSpec scan = RequestWire.scan(request, REPLY_BYTES);
+      return switch (OwnershipCheck.find(shards, request.getShardId(), scan.range().start())) {
+        case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
+        case OwnershipCheck.Here here -> {
+          ScanReply page = ReplyWire.page(here.shard().scan(scan, scope));
+          checkFits(page.getSerializedSize());
+          yield page;
+        }
+      };
+    } catch (RuntimeException e) {
+      return refuse(refusalFor(e, scope));
+    }
+  }
+
+  private static void checkFits(int bytes) {
+    if (bytes > MAX_RESULT_BYTES) {
+      throw new InvalidRequestException(
+          "the versions of one column are too large for a reply: ask for fewer");
+    }
+  }
+
+  /** A read changes nothing, so even a bug puts no more than this one answer at risk. */
+  private static Refusal refusalFor(RuntimeException failure, ReadScope scope) {
+    if (failure instanceof ReadScope.WouldWaitException) {
+      throw failure;
+    }
+    Refusal refusal = RequestRefusals.forFailure(failure, scope);
+    scope.dropResult();
+    if (refusal == null) {
+      log.error("A read failed", failure);
+    }
+    return refusal != null ? refusal : RequestRefusals.failed("an internal error: " + failure);
+  }
+
+  private static Got refused(Refusal refusal) {
+    return Got.newBuilder().setRefusal(refusal).build();
+  }
+
+  private static int partsOf(SelectionOrBuilder selection) {
+    return selection.getFamiliesCount() + selection.getColumnsCount();
+  }
+
+  private final class Gets implements RowOperations<Got, ReadReply> {
+    private final List<Get> gets;
+
+    Gets(List<Get> gets) {
+      this.gets = gets;
+    }
+
+    @Override
+    public int count() {
+      return gets.size();
+    }
+
+    @Override
+    public long parts() {
+      return gets.stream().mapToLong(get -> partsOf(get.getSelection())).sum();
+    }
+
+    @Override
+    public Item item(int index) {
+      Get get = gets.get(index);
+      return new Item(get.getShardId(), get.getTimeoutMillis(), null);
+    }
+
+    @Override
+    public Supplier<Got> begin(int index, ReadScope scope) {
+      Got got = get(gets.get(index), scope);
+      return () -> got;
+    }
+
+    @Override
+    public List<Got> finish(List<Supplier<Got>> begun) {
+      return confirm(begun, Got::getRefusal, refused(RequestRefusals.NOT_HERE));
+    }
+
+    @Override
+    public Got refused(Refusal refusal) {
+      return ReadHandler.refused(refusal);
+    }
+
+    @Override
+    public int replyBytes(Got answer) {
+      return answer.getRow().getSerializedSize();
+    }
+
+    @Override
+    public ReadReply reply(List<Got> answers, Progress progress) {
+      return ReadReply.newBuilder().addAllResults(answers).setProgress(progress).build();
+    }
+  }
+
+  private final class ScanPage implements RowOperations<ScanReply, ScanReply> {
+    private final ScanRequest request;
+
+    ScanPage(ScanRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public long parts() {
+      return partsOf(request.getSelection());
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(request.getShardId(), request.getTimeoutMillis(), null);
+    }
+
+    @Override
+    public boolean goesFirst() {
+      return request.getFollowsShortPage();
+    }
+
+    @Override
+    public Supplier<ScanReply> begin(int index, ReadScope scope) {
+      ScanReply page = page(request, scope);
+      return () -> page;
+    }
+
+    @Override
+    public List<ScanReply> finish(List<Supplier<ScanReply>> begun) {
+      return confirm(begun, ScanReply::getRefusal, refuse(RequestRefusals.NOT_HERE));
+    }
+
+    @Override
+    public ScanReply refused(Refusal refusal) {
+      return refuse(refusal);
+    }
+
+    @Override
+    public int replyBytes(ScanReply answer) {
+      return answer.getSerializedSize();
+    }
+
+    @Override
+    public ScanReply reply(List<ScanReply> answers, Progress progress) {
+      ScanReply page = answers.isEmpty() ? ScanReply.getDefaultInstance() : answers.getFirst();
+      return page.toBuilder().setProgress(progress).build();
+    }
+  }
+}

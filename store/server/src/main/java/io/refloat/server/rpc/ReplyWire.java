@@ -1,0 +1,83 @@
+package io.refloat.server.rpc;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.Row;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.shard.model.Outcome.Applied;
+import io.refloat.shard.model.Outcome.ConditionNotMet;
+import io.refloat.shard.model.Outcome.Forgotten;
+import io.refloat.shard.model.Outcome.Invalid;
+import io.refloat.shard.model.Outcome.NotACounter;
+import io.refloat.shard.model.Outcome.NotServing;
+import io.refloat.shard.model.Outcome.Uncertain;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.RowPosition;
+import java.util.List;
+
+/** Turns a shard's answers into replies. Their arrays never change, so they are not copied. */
+final class ReplyWire {
+  private ReplyWire() {}
+
+  static Outcome outcome(io.refloat.shard.model.Outcome outcome) {
+    return switch (outcome) {
+      case Applied(List<Long> counters) ->
+          counters.isEmpty()
+              ? Outcome.getDefaultInstance()
+              : Outcome.newBuilder().addAllCounters(counters).build();
+      case ConditionNotMet() -> Outcome.newBuilder().setConditionNotMet(true).build();
+      case NotACounter() ->
+          refused(
+              RequestRefusals.invalid("the cell to increment does not hold a counter of 8 bytes"));
+      case Invalid(String message) -> refused(RequestRefusals.invalid(message));
+      case Forgotten(long horizon) -> refused(RequestRefusals.forgotten(horizon));
+      case NotServing() -> refused(RequestRefusals.NOT_HERE);
+      case Uncertain() -> refused(RequestRefusals.UNCERTAIN);
+    };
+  }
+
+  static Outcome refused(Refusal refusal) {
+    return Outcome.newBuilder().setRefusal(refusal).build();
+  }
+
+  static Row row(io.refloat.shard.model.ResultRow row) {
+    var encoded = Row.newBuilder().setKey(unsafeWrap(row.key())).setMore(row.more());
+    for (ResultCell cell : row.cells()) {
+      encoded.addCells(
+          io.refloat.protocol.data.Cell.newBuilder()
+              .setFamily(cell.column().family())
+              .setQualifier(unsafeWrap(cell.column().qualifier()))
+              .setTimestampMicros(cell.timestampMicros())
+              .setPicked(cell.picked())
+              .setValue(unsafeWrap(cell.value())));
+    }
+    return encoded.build();
+  }
+
+  static ScanReply page(Page page) {
+    var reply = ScanReply.newBuilder();
+    page.rows().forEach(row -> reply.addRows(row(row)));
+    byte[] resumeAt = page.resumeAt();
+    if (resumeAt != null) {
+      reply.setResumeAt(unsafeWrap(resumeAt));
+    }
+    RowPosition cut = page.cut();
+    if (cut != null) {
+      reply
+          .getCutBuilder()
+          .setFamilyId(cut.family())
+          .setQualifier(unsafeWrap(cut.qualifier()))
+          .setEpoch(cut.epoch())
+          .setCounter(cut.counter())
+          .setMicros(cut.micros())
+          .setSchema(cut.schema());
+      if (cut.isWithinColumn()) {
+        reply.getCutBuilder().setTimestampMicros(cut.timestamp());
+      }
+    }
+    return reply.setRowChanged(page.rowChanged()).build();
+  }
+}

@@ -1,0 +1,252 @@
+package io.refloat.server.rpc;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.ByteViews;
+import io.refloat.protocol.CellsDigest;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.ChangeOrBuilder;
+import io.refloat.protocol.data.ColumnOrBuilder;
+import io.refloat.protocol.data.ConditionOrBuilder;
+import io.refloat.protocol.data.Increment;
+import io.refloat.protocol.data.MutationOrBuilder;
+import io.refloat.protocol.data.Put;
+import io.refloat.protocol.data.RowPositionOrBuilder;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.SelectionOrBuilder;
+import io.refloat.protocol.data.WriteRequest;
+import io.refloat.server.hosting.ControlWire;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.RowPosition;
+import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Selection;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Turns what a client sent into what a shard takes, and enforces {@link Limits} on the way. What is
+ * wrong with a request is thrown as an {@link InvalidRequestException}.
+ */
+final class RequestWire {
+  /** A shard changes no array that it is given, so a large value need not be held twice. */
+  private static final int WORTH_SHARING_BYTES = 1 << 10;
+
+  private static final int ROWS_PER_PAGE = 10_000;
+
+  private RequestWire() {}
+
+  static Change change(WriteRequest request, int index) {
+    var change = request.getChanges(index);
+    checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
+    return new Change(
+        new ChangeId(
+            request.getClientId(),
+            change.getNumber(),
+            change.getStamp(),
+            request.getFinishedBelow()),
+        row(change.getRow()),
+        change.hasCondition() ? condition(change.getCondition()) : null,
+        mutations(change));
+  }
+
+  static byte[] row(ByteString row) {
+    if (row.isEmpty()) {
+      throw new InvalidRequestException("a row key must not be empty");
+    }
+    return bytes("a row key", row, Limits.MAX_ROW_KEY_BYTES);
+  }
+
+  static Selection selection(SelectionOrBuilder selection) {
+    if (selection.getFromMicros() < 0 || selection.getUntilMicros() < 0) {
+      throw new InvalidRequestException("a range of timestamps must not be negative");
+    }
+    selection.getFamiliesList().forEach(RequestWire::family);
+    return new Selection(
+        selection.getFamiliesList(),
+        selection.getColumnsList().stream().map(RequestWire::column).toList(),
+        saturated(selection.getMaxVersions()),
+        selection.getFromMicros(),
+        selection.getUntilMicros(),
+        saturated(selection.getMaxColumns()),
+        selection.getTellPicked());
+  }
+
+  static ScanSpec scan(ScanRequest request, int maxBytes) {
+    int maxRows = saturated(request.getMaxRows());
+    return new ScanSpec(
+        ControlWire.decode(request.getRange()),
+        selection(request.getSelection()),
+        request.hasAfter() ? position(request.getAfter()) : null,
+        maxRows == 0 ? ROWS_PER_PAGE : Math.min(maxRows, ROWS_PER_PAGE),
+        maxBytes,
+        request.getAcceptsCutColumns());
+  }
+
+  private static RowPosition position(RowPositionOrBuilder position) {
+    if (position.getFamilyId() < 0
+        || position.getFamilyId() == Integer.MAX_VALUE
+        || position.getEpoch() < 0
+        || position.getCounter() < 0
+        || position.getTimestampMicros() < 0
+        || position.getMicros() < 0) {
+      throw new InvalidRequestException("no scan was ever cut at that position");
+    }
+    return new RowPosition(
+        position.getFamilyId(),
+        position.getQualifier().toByteArray(),
+        position.getEpoch(),
+        position.getCounter(),
+        position.getMicros(),
+        position.getSchema(),
+        position.hasTimestampMicros() ? position.getTimestampMicros() : RowPosition.WHOLE_COLUMN);
+  }
+
+  private static List<Mutation> mutations(ChangeOrBuilder change) {
+    int count = change.getMutationsCount();
+    if (count == 0 || count > Limits.MAX_MUTATIONS_PER_CHANGE) {
+      throw new InvalidRequestException(
+          "a change has 1 to %d mutations, not %d"
+              .formatted(Limits.MAX_MUTATIONS_PER_CHANGE, count));
+    }
+    var mutations = new ArrayList<Mutation>(count);
+    for (int i = 0; i < count; i++) {
+      mutations.add(mutation(change.getMutations(i)));
+    }
+    return mutations;
+  }
+
+  private static Mutation mutation(MutationOrBuilder mutation) {
+    return switch (mutation.getKindCase()) {
+      case PUT -> anyPut(mutation.getPut());
+      case INCREMENT -> increment(mutation.getIncrement());
+      case PUT_NEWEST -> putNewest(mutation.getPutNewest());
+      case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
+      case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));
+      case DELETE_FAMILY -> new Mutation.DeleteFamily(family(mutation.getDeleteFamily()));
+      case DELETE_ROW -> {
+        if (!mutation.getDeleteRow()) {
+          throw new InvalidRequestException("delete_row must be true if it is given");
+        }
+        yield new Mutation.DeleteRow();
+      }
+      case KIND_NOT_SET ->
+          throw new InvalidRequestException("a mutation is of no kind that this server knows");
+    };
+  }
+
+  private static Mutation.Put put(Put put) {
+    if (put.getTimestampMicros() < 0) {
+      throw new InvalidRequestException("a timestamp must not be negative");
+    }
+    return new Mutation.Put(
+        column(put.getFamily(), put.getQualifier()),
+        bytes("a value", put.getValue(), Limits.MAX_VALUE_BYTES),
+        put.hasTimestampMicros()
+            ? OptionalLong.of(put.getTimestampMicros())
+            : OptionalLong.empty());
+  }
+
+  private static Mutation anyPut(Put message) {
+    Mutation.Put put = put(message);
+    if (message.getPicked()) {
+      if (!message.hasTimestampMicros() || message.getInPlace()) {
+        throw new InvalidRequestException("a picked put needs a timestamp, and cannot be in place");
+      }
+      return new Mutation.PutPicked(put.column(), put.value(), message.getTimestampMicros());
+    }
+    if (!message.getInPlace()) {
+      return put;
+    }
+    if (!message.hasTimestampMicros()) {
+      throw new InvalidRequestException("a put in place needs a timestamp");
+    }
+    return new Mutation.PutInPlace(put.column(), put.value(), message.getTimestampMicros());
+  }
+
+  private static Mutation putNewest(Put message) {
+    if (message.hasTimestampMicros()) {
+      throw new InvalidRequestException("put_newest takes no timestamp");
+    }
+    Mutation.Put put = put(message);
+    return new Mutation.PutNewest(put.column(), put.value());
+  }
+
+  private static Mutation increment(Increment increment) {
+    return new Mutation.Increment(
+        column(increment.getFamily(), increment.getQualifier()), increment.getAmount());
+  }
+
+  private static Condition condition(ConditionOrBuilder condition) {
+    if (condition.hasSelection()) {
+      if (condition.hasColumn() || condition.hasValue()) {
+        throw new InvalidRequestException("a condition has a column or a selection, not both");
+      }
+      ByteString digest = condition.getDigest();
+      return new Condition.OnCells(
+          selection(condition.getSelection()),
+          cells -> digest.isEmpty() ? !cells.isEmpty() : digest.equals(digestOf(cells)));
+    }
+    return new Condition.OnValue(
+        column(condition.getColumn()),
+        condition.hasValue()
+            ? bytes("a value", condition.getValue(), Limits.MAX_VALUE_BYTES)
+            : null);
+  }
+
+  private static ByteString digestOf(List<ResultCell> cells) {
+    var digest = new CellsDigest();
+    for (ResultCell cell : cells) {
+      digest.add(
+          cell.column().family(),
+          ByteBuffer.wrap(cell.column().qualifier()),
+          cell.timestampMicros(),
+          ByteBuffer.wrap(cell.value()));
+    }
+    return digest.finish();
+  }
+
+  private static Column column(ColumnOrBuilder column) {
+    return column(column.getFamily(), column.getQualifier());
+  }
+
+  private static Column column(String family, ByteString qualifier) {
+    return new Column(family(family), bytes("a qualifier", qualifier, Limits.MAX_QUALIFIER_BYTES));
+  }
+
+  private static String family(String name) {
+    if (name.length() > Limits.MAX_NAME_LENGTH) {
+      throw new InvalidRequestException(
+          "a family's name has at most " + Limits.MAX_NAME_LENGTH + " characters");
+    }
+    return name;
+  }
+
+  private static byte[] bytes(String what, ByteString bytes, int limit) {
+    checkSize(what, bytes.size(), limit);
+    if (bytes.size() < WORTH_SHARING_BYTES) {
+      return bytes.toByteArray();
+    }
+    ByteBuffer view = ByteViews.of(bytes);
+    boolean isWhole = view.arrayOffset() == 0 && view.array().length == bytes.size();
+    return isWhole ? view.array() : bytes.toByteArray();
+  }
+
+  private static void checkSize(String what, int size, int limit) {
+    if (size > limit) {
+      throw new InvalidRequestException(
+          "%s has at most %d bytes, and this one has %d".formatted(what, limit, size));
+    }
+  }
+
+  /** An unsigned count, of which all beyond the range of an int mean the same. */
+  private static int saturated(int unsigned) {
+    return unsigned < 0 ? Integer.MAX_VALUE : unsigned;
+  }
+}

@@ -1,0 +1,60 @@
+package io.refloat.server.rpc;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.shard.file.ReadScope;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items of one call: its changes, its gets, or its one page of a scan.
+ *
+ * @param <A> the answer to one item
+ * @param <R> the call's reply
+ */
+interface RowOperations<A, R> {
+  /**
+   * What scheduling needs to know of an item.
+   *
+   * @param timeoutMillis as it is on the wire, where 0 means that none was given
+   * @param orderKey items with the same one must begin in their order; null if that does not matter
+   */
+  record Item(long shardId, int timeoutMillis, @Nullable ByteString orderKey) {}
+
+  int count();
+
+  /** All their mutations or selected columns, each far larger parsed than on the wire. */
+  long parts();
+
+  Item item(int index);
+
+  /** Whether it picks timestamps. */
+  default boolean stamps() {
+    return false;
+  }
+
+  /** Whether it goes on with work that has already waited its turn. */
+  default boolean goesFirst() {
+    return false;
+  }
+
+  /**
+   * Does all of an item that needs a processor or storage. The result gives the answer, and may be
+   * asked for it only by {@link #finish}.
+   *
+   * @throws ReadScope.WouldWaitException having changed nothing
+   */
+  Supplier<A> begin(int index, ReadScope scope);
+
+  /** Waits for the log or the lease, whichever items that have begun need before they are told. */
+  List<A> finish(List<Supplier<A>> begun);
+
+  A refused(Refusal refusal);
+
+  /** How much of a reply an answer fills. Only reads count, since only they can be made again. */
+  int replyBytes(A answer);
+
+  R reply(List<A> answers, Progress progress);
+}

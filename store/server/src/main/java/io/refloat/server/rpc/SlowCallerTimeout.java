@@ -1,0 +1,54 @@
+package io.refloat.server.rpc;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Limits;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A wait for a caller, which is cut short if what is kept for that caller is in others' way. */
+final class SlowCallerTimeout implements Environment.Alarm {
+  /** A caller that has not taken a reply, or asked for the next part, by now never will. */
+  private static final Duration LONGEST = Limits.CALL_TIMEOUT.multipliedBy(2);
+
+  private static final Duration LOOK_EVERY = LONGEST.dividedBy(10);
+
+  private final Environment environment;
+  private final BooleanSupplier isInTheWay;
+  private final Runnable giveUp;
+
+  // Guarded by this.
+  private Environment.@Nullable Alarm next;
+  private boolean cancelled;
+
+  /** Runs {@code giveUp} unless it is cancelled first, and no sooner than {@code shortest}. */
+  SlowCallerTimeout(
+      Environment environment, Duration shortest, BooleanSupplier isInTheWay, Runnable giveUp) {
+    this.environment = environment;
+    this.isInTheWay = isInTheWay;
+    this.giveUp = giveUp;
+    lookAfter(shortest, LONGEST.minus(shortest));
+  }
+
+  @Override
+  public synchronized void cancel() {
+    cancelled = true;
+    if (next != null) {
+      next.cancel();
+    }
+  }
+
+  private synchronized void lookAfter(Duration pause, Duration leftThen) {
+    if (!cancelled) {
+      next = environment.after(pause, () -> look(leftThen));
+    }
+  }
+
+  private void look(Duration left) {
+    if (!left.isPositive() || isInTheWay.getAsBoolean()) {
+      giveUp.run();
+    } else {
+      lookAfter(LOOK_EVERY, left.minus(LOOK_EVERY));
+    }
+  }
+}

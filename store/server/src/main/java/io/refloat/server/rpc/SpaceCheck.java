@@ -1,0 +1,27 @@
+package io.refloat.server.rpc;
+
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.storage.StorageSpace;
+import org.jspecify.annotations.Nullable;
+
+/** Turns changes away while storage is full, before they can use up what reads and drops need. */
+final class SpaceCheck {
+  private SpaceCheck() {}
+
+  /** Null if the change may be made. Deletes may, for as long as the reserve can take them. */
+  static @Nullable Refusal refusalOf(Change change, StorageSpace space) {
+    if (!space.isFull() || (space.level() == StorageSpace.Level.FULL && onlyDeletes(change))) {
+      return null;
+    }
+    return Refusal.newBuilder()
+        .setReason(Refusal.Reason.STORAGE_FULL)
+        .setMessage("storage is full: " + space.detail() + "; drop a table, or add space")
+        .build();
+  }
+
+  private static boolean onlyDeletes(Change change) {
+    return change.getMutationsList().stream()
+        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement());
+  }
+}

@@ -1,0 +1,203 @@
+package io.refloat.server.rpc;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.maintenance.MaintenanceScheduler;
+import io.refloat.server.wal.GroupCommitTimer;
+import io.refloat.server.wal.ReadLease;
+import io.refloat.server.wal.WriteAheadLog;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Outcome.Invalid;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path. A request's thread gives each change to its shard, which queues an edit for the
+ * log; commits them together; and waits until the log has made each durable and applied it.
+ */
+public final class WriteHandler {
+  private final HostedShards shards;
+  private final HostingContext host;
+  private final MaintenanceScheduler upkeep;
+  private final ReadLease lease;
+
+  public WriteHandler(
+      HostedShards shards, HostingContext host, MaintenanceScheduler upkeep, ReadLease lease) {
+    this.shards = shards;
+    this.host = host;
+    this.upkeep = upkeep;
+    this.lease = lease;
+  }
+
+  RowOperations<Outcome, WriteReply> of(WriteRequest request) {
+    return new ChangeBatch(request);
+  }
+
+  static WriteReply refuse(WriteRequest request, Refusal refusal) {
+    return WriteReply.newBuilder()
+        .addAllOutcomes(Collections.nCopies(request.getChangesCount(), ReplyWire.refused(refusal)))
+        .build();
+  }
+
+  private void commit(WriteRequest request) {
+    WriteAheadLog log = host.log();
+    log.beat().heard(request.getClientId(), Integer.toUnsignedLong(request.getOutstanding()));
+    if (LingerPolicy.isWorthwhile(request.getChangesCount(), request.getSerializedSize())) {
+      log.commit();
+    } else {
+      log.commitOnTheBeat();
+    }
+  }
+
+  private int nextAppendMicros() {
+    GroupCommitTimer beat = host.log().beat();
+    return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
+  }
+
+  private Supplier<Outcome> begin(WriteRequest request, int index, ReadScope scope) {
+    if (host.lifetime().isOver()) {
+      return refusing(RequestRefusals.NOT_HERE);
+    }
+    try {
+
+      Change change = RequestWire.change(request, index);
+      return switch (OwnershipCheck.find(
+          shards, request.getChanges(index).getShardId(), change.row())) {
+        case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
+        case OwnershipCheck.Here here -> {
+          Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
+          Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
+          yield overload == null
+              ? new Begun(here.shard().write(change, scope))
+              : refusing(overload);
+        }
+      };
+    } catch (ReadScope.WouldWaitException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      Refusal refusal =
+          e instanceof RuntimeException failure ? RequestRefusals.forFailure(failure, scope) : null;
+      if (refusal == null) {
+        host.lifetime().endByBug(e); // the change may be half made
+      }
+      return refusing(refusal != null ? refusal : RequestRefusals.UNCERTAIN);
+    } finally {
+      scope.dropResult();
+    }
+  }
+
+  private @Nullable Refusal overloadOf(HostedShard shard) {
+    String ofServer = upkeep.overload(shard);
+    if (ofServer != null) {
+      return RequestRefusals.serverOverloaded(ofServer);
+    }
+    String ofShard = shard.overload();
+    return ofShard == null ? null : RequestRefusals.overloaded(ofShard);
+  }
+
+  private static Supplier<Outcome> refusing(Refusal refusal) {
+    return () -> ReplyWire.refused(refusal);
+  }
+
+  /** A change that its shard has judged, or has given to the log. */
+  private record Begun(CompletableFuture<io.refloat.shard.model.Outcome> outcome)
+      implements Supplier<Outcome> {
+    @Override
+    public Outcome get() {
+      return ReplyWire.outcome(outcome.join());
+    }
+
+    static boolean isInvalid(Supplier<Outcome> attempt) {
+      return attempt instanceof Begun begun && begun.outcome.getNow(null) instanceof Invalid;
+    }
+  }
+
+  private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
+    private final WriteRequest request;
+
+    ChangeBatch(WriteRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public boolean stamps() {
+      return true;
+    }
+
+    @Override
+    public int count() {
+      return request.getChangesCount();
+    }
+
+    @Override
+    public long parts() {
+      long parts = 0;
+      for (int index = 0; index < count(); index++) {
+        var change = request.getChanges(index);
+        var selection = change.getCondition().getSelection();
+        parts += change.getMutationsCount();
+        parts += selection.getFamiliesCount() + selection.getColumnsCount();
+      }
+      return parts;
+    }
+
+    @Override
+    public Item item(int index) {
+      var change = request.getChanges(index);
+      return new Item(change.getShardId(), change.getTimeoutMillis(), change.getRow());
+    }
+
+    @Override
+    public Supplier<Outcome> begin(int index, ReadScope scope) {
+      return WriteHandler.this.begin(request, index, scope);
+    }
+
+    @Override
+    public List<Outcome> finish(List<Supplier<Outcome>> begun) {
+      commit(request);
+      // A replaced server may not have heard of a new family, so its verdict needs the lease.
+      boolean replaced = begun.stream().anyMatch(Begun::isInvalid) && !lease.confirm();
+      var outcomes = new ArrayList<Outcome>(begun.size());
+      for (Supplier<Outcome> attempt : begun) {
+        outcomes.add(
+            replaced && Begun.isInvalid(attempt)
+                ? refused(RequestRefusals.NOT_HERE)
+                : attempt.get());
+      }
+      return outcomes;
+    }
+
+    @Override
+    public Outcome refused(Refusal refusal) {
+      return ReplyWire.refused(refusal);
+    }
+
+    @Override
+    public int replyBytes(Outcome answer) {
+      return 0;
+    }
+
+    @Override
+    public WriteReply reply(List<Outcome> answers, Progress progress) {
+      return WriteReply.newBuilder()
+          .addAllOutcomes(answers)
+          .setNextAppendMicros(nextAppendMicros())
+          .setProgress(progress)
+          .build();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * What clients see: writes, reads and scans. A write is checked, prepared by its shard, logged,
+ * applied and only then acknowledged; a read is answered only under the read lease.
+ */
+package io.refloat.server.rpc;

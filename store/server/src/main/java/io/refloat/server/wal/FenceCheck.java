@@ -1,0 +1,83 @@
+package io.refloat.server.wal;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.storage.StorageSpace;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out from storage, by no clock, that the log is still this server's. One round is under way
+ * at a time, and all who come meanwhile share the next.
+ *
+ * <p>Storage is first asked in the way that stores nothing. If that gives no yes in good time, an
+ * append decides: it is what leaves a slow node behind, and what learns of a fence.
+ */
+final class FenceCheck {
+  /** When storage has next to no room, what is left of a log's last block must be made to last. */
+  private static final Duration GAP_WHEN_EXHAUSTED = Duration.ofMillis(50);
+
+  private final WriteAheadLog log;
+  private final Supplier<StorageSpace> space;
+  private final Duration patience;
+  private final Lifetime lifetime;
+
+  // Guarded by this.
+  private boolean underWay;
+  private @Nullable CompletableFuture<Boolean> next;
+
+  FenceCheck(
+      WriteAheadLog log, Supplier<StorageSpace> space, Duration patience, Lifetime lifetime) {
+    this.log = log;
+    this.space = space;
+    this.patience = patience;
+    this.lifetime = lifetime;
+  }
+
+  /** True if no fence had finished at some moment after this call began. Never blocks. */
+  CompletableFuture<Boolean> fresh() {
+    var first = new CompletableFuture<Boolean>();
+    synchronized (this) {
+      if (underWay) {
+        next = next == null ? first : next;
+        return next;
+      }
+      underWay = true;
+    }
+    begin(first);
+    return first;
+  }
+
+  private void begin(CompletableFuture<Boolean> round) {
+    var unfenced = new CompletableFuture<Boolean>();
+    Environment.Alarm late = lifetime.environment().after(patience, () -> unfenced.complete(false));
+    log.confirmUnfenced().whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
+    unfenced
+        .whenComplete((_, _) -> late.cancel())
+        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append())
+        .thenAccept(round::complete)
+        .thenRun(this::beginNext);
+  }
+
+  private CompletableFuture<Boolean> append() {
+    return space.get().level() == StorageSpace.Level.EXHAUSTED
+        ? lifetime.endsWithin(GAP_WHEN_EXHAUSTED).thenCompose(_ -> log.commitCounted())
+        : log.commitCounted();
+  }
+
+  private void beginNext() {
+    CompletableFuture<Boolean> round;
+    synchronized (this) {
+      round = next;
+      next = null;
+      underWay = round != null;
+    }
+    if (round != null) {
+      begin(round);
+    }
+  }
+}

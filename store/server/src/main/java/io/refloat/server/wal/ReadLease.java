@@ -1,0 +1,55 @@
+package io.refloat.server.wal;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.storage.StorageSpace;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a server that was replaced without knowing it from answering out of stale memory.
+ *
+ * <p>With a length of zero, as shipped, storage {@linkplain FenceCheck confirms} every read, and no
+ * clock is trusted.
+ *
+ * <p>An append that succeeds proves that no fence had finished when it was sent, and a new owner
+ * serves nothing until the lease's length after the fence. So for that long from the sending,
+ * nobody else has changed our shards. That holds only if this machine's clock never stands still,
+ * as it does when the machine is suspended.
+ */
+public final class ReadLease {
+  private final WriteAheadLog log;
+  private final FenceCheck confirmations;
+  private final Lifetime lifetime;
+  private final long lengthNanos;
+
+  public ReadLease(
+      WriteAheadLog log,
+      Supplier<StorageSpace> space,
+      Duration length,
+      Timeouts timeouts,
+      Lifetime lifetime) {
+    this.log = log;
+    this.confirmations = new FenceCheck(log, space, timeouts.lag(), lifetime);
+    this.lifetime = lifetime;
+    this.lengthNanos = length.toNanos();
+  }
+
+  /**
+   * Whether what the caller has <em>already</em> read may be given to a client. Waits for storage
+   * unless a lease is running.
+   */
+  public boolean confirm() {
+    if (lengthNanos == 0) {
+      return confirmations.fresh().join();
+    }
+    long age = log.nanosSinceProven();
+    if (age >= lengthNanos) {
+      return log.commitFresh().join();
+    }
+    if (age >= lengthNanos / 4 * 3 && !log.isAppending()) {
+      log.commitFresh(); // so that a steady stream of reads never has to wait
+    }
+    return !lifetime.isOver();
+  }
+}

@@ -1,0 +1,315 @@
+package io.refloat.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.CommandResult.State;
+import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.Stretch;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.server.Testbed.Gate;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.storage.memory.Faults.Call;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Serving a dead server's shards from what it left in its log. */
+class RecoveryTest {
+  private static final int ROWS = 150;
+
+  /** Hazard 4: a flush of one family's edits loses none of another's. */
+  @Test
+  void everyShardComesBackWithItsFlushedAndUnflushedEdits() {
+    Testbed.run(
+        3,
+        bed -> {
+          TestServer server = bed.server("a");
+          TestServer heir = bed.server("heir");
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(5).toList();
+          writeRows(bed, server, shards, 0, 100);
+          server.obey(shards.getFirst().flush(1));
+          writeRows(bed, server, shards, 100, 200);
+
+          server.node().kill();
+          bed.recover(server.incarnation(), heir);
+
+          shards.forEach(shard -> assertThat(heir.rowsOf(shard)).isEqualTo(rows(200)));
+          assertThat(heir.inspect().getEditsReplayed()).isEqualTo(900);
+          assertThat(heir.inspect().getUnflushedEdits()).isEqualTo(900);
+          assertThat(heir.inspect().getLogBytesSplit()).isPositive();
+        });
+  }
+
+  @Test
+  void theStretchesOfATailAreReadSideBySide() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          for (String row : rows(1_000)) {
+            server.put(shard, row, "x".repeat(1_000));
+          }
+          server.node().kill();
+          bed.orphan(server.incarnation());
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
+          heir.storage().inject(reads);
+
+          heir.command(bed.assign(shard, heir).open());
+
+          assertThat(reads.held()).isEqualTo(3);
+        });
+  }
+
+  /** As a writer leaves that keeps moving away from slow disks, with nothing split ahead. */
+  @Test
+  void aTailOfThousandsOfTinyStretchesIsRecovered() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir");
+          ShardRecord shard = bed.newShardOn(server);
+          for (int i = 0; i < 4_500; i++) {
+            server.write(bed.changes.increment(shard, "n", 1));
+          }
+          server.node().kill();
+          DeadLog.Builder log = bed.bequeath(server.incarnation()).toBuilder();
+          long end = log.getTailList().getLast().getEndEntry();
+          log.clearTail();
+          for (long entry = 0; entry < end; entry++) {
+            log.addTailBuilder().setFirstEntry(entry).setEndEntry(entry + 1).setBytes(100);
+          }
+
+          assertThat(open(heir, shard, log.build())).isEqualTo(State.DONE);
+          assertThat(heir.write(bed.changes.increment(shard, "n", 0)).getCounters(0))
+              .isEqualTo(4_500);
+        });
+  }
+
+  @Test
+  void aSecondDeathBeforeAnyFlushIsTheSameCaseAgain() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+
+          server.write(bed.changes.increment(shard, "n", 1));
+          server.node().kill();
+          bed.recover(server.incarnation(), heir);
+          heir.write(bed.changes.increment(shard, "n", 10));
+          TestServer third = bed.server("third");
+
+          heir.node().kill();
+          bed.recover(heir.incarnation(), third);
+
+          assertThat(third.write(bed.changes.increment(shard, "n", 100)).getCounters(0))
+              .isEqualTo(111);
+          third.obey(shard.flush(1));
+          assertThat(shard.bequests).isEmpty();
+        });
+  }
+
+  /** Hazard 8: edits of an epoch that no bequest names, as a dropped table's, stay out. */
+  @Test
+  void theEditsOfADiscardedShardReachNoHeir() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+
+          server.put(shard, "r", "v");
+          server.obey(shard.discard());
+          shard.owner = 0;
+          ShardRecord successor = bed.newShardOn(server);
+
+          server.node().kill();
+          bed.recover(server.incarnation(), heir);
+
+          assertThat(heir.rowsOf(successor)).isEmpty();
+          assertThat(heir.inspect().getEditsReplayed()).isZero();
+        });
+  }
+
+  @Test
+  void aLogThatEndsEarlyOrIsDamagedFailsTheOpenButNeitherHeirNorSplitter() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          TestServer splitter = bed.server("splitter");
+          writeRows(bed, server, List.of(shard), 0, ROWS);
+          server.node().kill();
+          DeadLog log = bed.bequeath(server.incarnation(), splitter);
+
+          DeadLog.Builder tooLong = log.toBuilder();
+          Stretch.Builder last = tooLong.getTailBuilderList().getLast();
+          last.setEndEntry(last.getEndEntry() + 1);
+          assertThat(open(heir, shard, tooLong.build())).isEqualTo(State.FAILED);
+
+          bed.storage.damageEntry(server.log(), ROWS / 2, _ -> new byte[0]);
+          assertThat(open(heir, shard, log)).isEqualTo(State.FAILED);
+          bed.storage.damageEntry(
+              server.log(), 10, entry -> Arrays.copyOf(entry, entry.length - 1));
+          assertThat(open(heir, shard, log)).isEqualTo(State.FAILED);
+
+          heir.put(bed.newShardOn(heir), "r", "v");
+          splitter.put(bed.newShardOn(splitter), "r", "v");
+        });
+  }
+
+  @Test
+  void onFullDisksALogThatJustFitsInTheHeirsMemoryIsRecovered() {
+    assertRecoveredOnFullDisks(16 << 20);
+  }
+
+  @Test
+  void onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered() {
+    assertRecoveredOnFullDisks(4 << 20);
+  }
+
+  /** The first heir dies too, and the second goes on until there is room again. */
+  @Test
+  void editsThatWereLeftInTheLogAreScannedAndAtLastFlushed() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer first = bed.server("first", settings -> settings.withHeap(1 << 20));
+          TestServer second = bed.server("second", settings -> settings.withHeap(1 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(3).toList();
+          String padding = "v".repeat(5_000);
+          for (String version : List.of("old", "new")) {
+            for (String row : rows(150)) {
+              shards.forEach(shard -> server.put(shard, row, version + row + padding));
+            }
+          }
+          server.node().kill();
+          bed.storage.setCapacity(1 << 30);
+          bed.storage.leaveFree(0);
+          Consumer<TestServer> hasAll =
+              heir -> {
+                for (ShardRecord shard : shards) {
+                  assertThat(heir.rowsOf(shard)).isEqualTo(rows(150));
+                  for (String row : rows(150)) {
+                    assertThat(heir.valueOf(shard, row)).isEqualTo("new" + row + padding);
+                  }
+                }
+              };
+
+          bed.recover(server.incarnation(), first);
+          hasAll.accept(first);
+          assertThat(first.inspect().getMemoryTableBytes()).isLessThan(500_000);
+          first.node().kill();
+          bed.recover(first.incarnation(), second);
+          hasAll.accept(second);
+
+          bed.storage.setCapacity(1L << 40);
+          shards.forEach(shard -> second.obey(shard.flush(1)));
+          bed.storage.delete(server.log());
+          hasAll.accept(second);
+        });
+  }
+
+  /** The log has 6 MB, and memory tables get two fifths of a heap. */
+  private static void assertRecoveredOnFullDisks(long heirsHeap) {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(heirsHeap));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(6).toList();
+          String value = "v".repeat(10_000);
+          shards.forEach(shard -> rows(100).forEach(row -> server.put(shard, row, value)));
+          server.node().kill();
+          bed.storage.setCapacity(1 << 30);
+          bed.storage.leaveFree(0);
+
+          bed.recover(server.incarnation(), heir);
+
+          shards.forEach(
+              shard -> assertThat(heir.valueOf(shard, rows(100).getLast())).isEqualTo(value));
+        });
+  }
+
+  @Test
+  void aLogFarLargerThanTheHeirsMemoryIsSplitAndReplayed() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer server = bed.server("a");
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(1 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(4).toList();
+          for (String row : rows(100)) {
+            server
+                .writeAll(
+                    shards.stream()
+                        .map(shard -> bed.changes.put(shard, row, row.repeat(2_000)))
+                        .toList())
+                .join();
+          }
+          long logBytes = server.inspect().getUnflushedBytes();
+
+          server.node().kill();
+          bed.recover(server.incarnation(), heir);
+
+          assertThat(heir.inspect().getLogBytesSplit())
+              .as("several passes")
+              .isGreaterThan(logBytes);
+          assertThat(heir.inspect().getMemoryTableBytes()).isLessThan(1 << 20);
+          for (ShardRecord shard : shards) {
+            rows(100)
+                .forEach(row -> assertThat(heir.valueOf(shard, row)).isEqualTo(row.repeat(2_000)));
+          }
+        });
+  }
+
+  @Test
+  void aSmallHeirOfManyShardsReadsTheLogOnceForAsManyAsFitAndNotOnceForEach() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(120).toList();
+          writeRows(bed, server, shards, 0, 600);
+          long logBytes = server.inspect().getUnflushedBytes();
+          server.node().kill();
+
+          bed.orphan(server.incarnation());
+          var request = heir.request();
+          shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
+
+          assertThat(heir.command(request)).containsOnly(State.DONE);
+          assertThat(heir.inspect().getLogBytesSplit()).isBetween(2 * logBytes, 15 * logBytes);
+          shards.forEach(shard -> assertThat(heir.rowsOf(shard)).isEqualTo(rows(600)));
+        });
+  }
+
+  private static State open(TestServer heir, ShardRecord shard, DeadLog log) {
+    return heir.command(heir.request(heir.bed().assign(shard, heir).open()).addDeadLogs(log))
+        .getFirst();
+  }
+
+  /** Rows go to the two families in turn. */
+  private static void writeRows(
+      Testbed bed, TestServer server, List<ShardRecord> shards, int from, int to) {
+    List<String> rows = rows(to);
+    for (int i = from; i < to; i++) {
+      String row = rows.get(i);
+      String family = i % 2 == 0 ? "f" : "g";
+      var batch = shards.stream().map(shard -> bed.changes.put(shard, row, family, "v")).toList();
+      assertThat(server.writeAll(batch).join()).noneMatch(Outcome::hasRefusal);
+    }
+  }
+
+  private static List<String> rows(int count) {
+    return IntStream.range(0, count).mapToObj("r%03d"::formatted).toList();
+  }
+}

@@ -1,0 +1,46 @@
+package io.refloat.server.hosting;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.TimeSteps;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.shard.model.Schema;
+import io.refloat.simulation.Simulation;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class SchemasTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  @Test
+  void aLimitOnAgeThatIsBeingRaisedHidesNoCellThatIsStampedAfterAStepBack() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment node = simulation.driver();
+          var clock = new ServerClock(node, Timeouts.DEFAULT);
+          var schemas = new Schemas(clock);
+          var table = TableSchema.newBuilder().setId(1);
+          table.addFamiliesBuilder().setName("f").addFormerBuilder().setMaxAgeMicros(HOUR_MICROS);
+          schemas.adopt(List.of(table.build()), new HostedShards());
+          Supplier<Schema> schema = requireNonNull(schemas.follow(1));
+
+          clock.adjust(
+              node.nanos(),
+              ClusterTime.newBuilder()
+                  .setNowMicros(node.wallMicros() - 2 * HOUR_MICROS)
+                  .setSteps(TimeWire.encode(TimeSteps.NONE.after(-2 * HOUR_MICROS)))
+                  .build());
+
+          assertThat(schema.get().named("f").former().getFirst().oldestKeptMicros())
+              .isEqualTo(clock.now().micros() - HOUR_MICROS);
+        });
+  }
+}

@@ -1,0 +1,246 @@
+package io.refloat.server.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CallRunnerTest {
+  private static final int GETS = 100;
+
+  @ParameterizedTest
+  @EnumSource
+  void workThatIsThrownAwayEndsTheFirstTurnAsWorkThatIsKeptDoes(Waste waste)
+      throws InterruptedException {
+    var environment = Environment.system();
+    var budget = new MemoryBudget(environment, 32 << 20);
+    var gets = new GetsThatStopHalfway(waste);
+    var reply = new TrackedReply<List<Boolean>>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
+    var call = new PendingCall<>(gets, terms, environment, reply);
+    var scheduler = new RequestScheduler(environment, budget);
+
+    // An older read, so that these cannot overdraw.
+    try (var _ = budget.reserve(MemoryBudget.Use.LARGE_READ, 1)) {
+      new CallRunner<>(gets, call, scheduler, _ -> 1, environment)
+          .beginFromMemory(_ -> false)
+          .run();
+    }
+
+    assertThat(gets.triedFromMemory).isEqualTo(1);
+    assertThat(reply.join()).hasSize(GETS).containsOnly(true);
+    reply.sent().complete(true);
+  }
+
+  @Test
+  void aBugInAnsweringFailsOnlyItsCallAndGivesItsMemoryBack() {
+    var environment = Environment.system();
+    var budget = new MemoryBudget(environment, 32 << 20);
+    var gets =
+        new GetsThatStopHalfway(Waste.REFUSED) {
+          @Override
+          public List<Boolean> finish(List<Supplier<Boolean>> begun) {
+            throw new IllegalStateException("a bug");
+          }
+        };
+    var reply = new TrackedReply<List<Boolean>>();
+    var released = new CompletableFuture<Boolean>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, () -> false, () -> released.complete(true));
+    var call = new PendingCall<>(gets, terms, environment, reply);
+    var scheduler = new RequestScheduler(environment, budget);
+
+    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
+
+    assertThat(reply.join()).hasSize(GETS).containsOnly(false);
+    reply.sent().complete(true);
+    assertThat(released).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aBugInBuildingTheReplyFailsOnlyItsCallAndGivesItsMemoryBack() {
+    var environment = Environment.system();
+    var gets =
+        new GetsThatStopHalfway(Waste.REFUSED) {
+          @Override
+          public List<Boolean> reply(List<Boolean> answers, Progress progress) {
+            throw new IllegalStateException("a bug");
+          }
+        };
+    var reply = new TrackedReply<List<Boolean>>();
+    var released = new CompletableFuture<Boolean>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, () -> false, () -> released.complete(true));
+    var call = new PendingCall<>(gets, terms, environment, reply);
+    var scheduler = new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20));
+
+    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
+
+    assertThat(reply)
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("INTERNAL");
+    assertThat(released).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  /** A call carries many callers' changes, and one that has given up may have tried again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noChangeIsBegunOnceItsOwnTimeHasRunOutBehindAnother(boolean firstWaitsForStorage) {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.node("server");
+          var changes = new ChangesBehindASlowOne(node, firstWaitsForStorage);
+
+          assertThat(answersTo(changes, node)).containsExactly(true, false, true);
+        });
+  }
+
+  /** A sender that is late itself can say no less, since 0 means that it gives no limit. */
+  @Test
+  void aChangeWithOneMillisecondLeftIsNotBegun() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.node("server");
+          var changes =
+              new GetsThatStopHalfway(Waste.REFUSED) {
+                @Override
+                public Item item(int index) {
+                  return new Item(1, 1, null);
+                }
+              };
+
+          assertThat(answersTo(changes, node)).containsOnly(false);
+        });
+  }
+
+  private static List<Boolean> answersTo(GetsThatStopHalfway items, SimulatedNode node)
+      throws Exception {
+    var reply = new TrackedReply<List<Boolean>>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
+    var call = new PendingCall<>(items, terms, node, reply);
+    var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20));
+    new CallRunner<>(items, call, scheduler, _ -> 1, node).beginFromMemory(_ -> false).run();
+    return reply.get();
+  }
+
+  /** Three changes of one row. The first takes 5 s, and the second's sender waits only for one. */
+  private static final class ChangesBehindASlowOne extends GetsThatStopHalfway {
+    private final SimulatedNode node;
+    private final boolean firstWaitsForStorage;
+
+    ChangesBehindASlowOne(SimulatedNode node, boolean firstWaitsForStorage) {
+      super(Waste.REFUSED);
+      this.node = node;
+      this.firstWaitsForStorage = firstWaitsForStorage;
+    }
+
+    @Override
+    public Supplier<Boolean> begin(int index, ReadScope scope) {
+      if (index == 0) {
+        if (firstWaitsForStorage && !scope.mayWait()) {
+          throw ReadScope.wouldWait();
+        }
+        node.leap(Duration.ofSeconds(5));
+      }
+      return () -> true;
+    }
+
+    @Override
+    public int count() {
+      return 3;
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(1, index == 1 ? 1_000 : 70_000, ByteString.copyFromUtf8("row"));
+    }
+  }
+
+  enum Waste {
+    REFUSED,
+    NO_ROOM,
+    DEAD_CELLS
+  }
+
+  /** From memory, each does much work, and then is refused or must wait. */
+  private static class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
+    private final Waste waste;
+    int triedFromMemory;
+
+    GetsThatStopHalfway(Waste waste) {
+      this.waste = waste;
+    }
+
+    @Override
+    public Supplier<Boolean> begin(int index, ReadScope scope) {
+      if (!scope.mayWait()) {
+        triedFromMemory++;
+        scope.chargeResult(waste == Waste.DEAD_CELLS ? 0 : 4 << 20);
+        switch (waste) {
+          case REFUSED -> scope.dropResult();
+          case NO_ROOM -> scope.chargeResult(20 << 20);
+          case DEAD_CELLS -> scope.noteMoves(ReadScope.MOST_MOVES_AT_ONCE);
+        }
+      }
+      return () -> true;
+    }
+
+    @Override
+    public int count() {
+      return GETS;
+    }
+
+    @Override
+    public long parts() {
+      return 0;
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(1, 0, null);
+    }
+
+    @Override
+    public List<Boolean> finish(List<Supplier<Boolean>> begun) {
+      return begun.stream().map(Supplier::get).toList();
+    }
+
+    @Override
+    public Boolean refused(Refusal refusal) {
+      return false;
+    }
+
+    @Override
+    public int replyBytes(Boolean answer) {
+      return 0;
+    }
+
+    @Override
+    public List<Boolean> reply(List<Boolean> answers, Progress progress) {
+      return answers;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.refloat.server.rpc;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Large reads whose replies never leave the server. The budget has room for one at a time. */
+class UnreadRepliesTest {
+  private static final int ROW_BYTES = 10 << 20;
+
+  @Test
+  void anUnreadReplyMakesWayOnceOurOwnClientWouldHaveGivenItUp() {
+    anotherReadWaitsAtMost(ofSeconds(6), 1);
+  }
+
+  @Test
+  @KnownBug("K29")
+  void aBacklogOfUnreadRepliesHoldsUpAnotherReadNoLongerThanOneDoes() {
+    anotherReadWaitsAtMost(ofSeconds(6), 4);
+  }
+
+  private static void anotherReadWaitsAtMost(Duration longest, int unread) {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment server = simulation.driver();
+          var scheduler = new RequestScheduler(server, new MemoryBudget(server, 32 << 20));
+          for (int call = 0; call < unread; call++) {
+            read(server, scheduler);
+            server.sleep(ofMillis(10));
+          }
+
+          Duration sent = simulation.elapsed();
+          assertThat(read(server, scheduler).get()).containsExactly(true);
+
+          assertThat(simulation.elapsed().minus(sent)).isLessThan(longest);
+        });
+  }
+
+  private static TrackedReply<List<Boolean>> read(Environment server, RequestScheduler scheduler) {
+    var reply = new TrackedReply<List<Boolean>>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, scheduler::areReadsWaitingForMemory, () -> {});
+    var get = new LargeGet();
+    var call = new PendingCall<>(get, terms, server, reply);
+    var runner = new CallRunner<>(get, call, scheduler, _ -> 1, server);
+    scheduler.compute(1, runner.dueNanos(), () -> runner.beginFromMemory(_ -> false));
+    return reply;
+  }
+
+  private static final class LargeGet implements RowOperations<Boolean, List<Boolean>> {
+    @Override
+    public Supplier<Boolean> begin(int index, ReadScope scope) {
+      scope.chargeResult(ROW_BYTES);
+      return () -> true;
+    }
+
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public long parts() {
+      return 0;
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(1, 0, null);
+    }
+
+    @Override
+    public List<Boolean> finish(List<Supplier<Boolean>> begun) {
+      return begun.stream().map(Supplier::get).toList();
+    }
+
+    @Override
+    public Boolean refused(Refusal refusal) {
+      return false;
+    }
+
+    @Override
+    public int replyBytes(Boolean answer) {
+      return ROW_BYTES;
+    }
+
+    @Override
+    public List<Boolean> reply(List<Boolean> answers, Progress progress) {
+      return answers;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.refloat.shard;
+
+import io.refloat.shard.model.Outcome;
+import java.util.concurrent.CompletableFuture;
+
+/** A change on its way to the log. Readers do not see it until it is applied. */
+public final class Edit {
+  private final InFlightEdits inFlight;
+  private final long counter;
+  private final byte[] bytes;
+  private final Outcome.Decided decided;
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+
+  Edit(InFlightEdits inFlight, long counter, byte[] bytes, Outcome.Decided decided) {
+    this.inFlight = inFlight;
+    this.counter = counter;
+    this.bytes = bytes;
+    this.decided = decided;
+  }
+
+  /** 1, 2, 3... within the shard's epoch. */
+  public long counter() {
+    return counter;
+  }
+
+  /**
+   * What to append. The bytes carry their own length, checksum, epoch and counter, so a log entry
+   * is just edits back to back, which {@code EditScanner} walks.
+   */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /**
+   * Makes the edit visible and completes its outcome, on the calling thread. Call it once the edit
+   * is durable, in order of counter. It takes no lock and does no I/O. After {@link Shard#abandon}
+   * it does nothing.
+   */
+  public void apply() {
+    if (inFlight.land(this)) {
+      outcome.complete(decided);
+    }
+  }
+
+  CompletableFuture<Outcome> outcome() {
+    return outcome;
+  }
+}

@@ -1,0 +1,190 @@
+package io.refloat.shard;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.compaction.CompactionFilter;
+import io.refloat.shard.compaction.CompactionPlan;
+import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.FileLayout;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.SortedFileWriter;
+import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
+final class FileMaker {
+  static final LongConsumer UNPACED = _ -> {};
+
+  private static final int CELLS_BETWEEN_CHECKS = 256;
+
+  /** A block is built in a buffer that doubles, copied out of that, and compressed. */
+  private static final int WRITERS_COPIES = 4;
+
+  private final ShardContext context;
+  private final ShardHost host;
+  private final KeyRange range;
+  private final Queue<StoragePath> abandoned;
+
+  FileMaker(ShardContext context, ShardHost host, KeyRange range) {
+    this(context, host, range, new ConcurrentLinkedQueue<>());
+  }
+
+  private FileMaker(
+      ShardContext context, ShardHost host, KeyRange range, Queue<StoragePath> abandoned) {
+    this.abandoned = abandoned;
+    this.context = context;
+    this.host = host;
+    this.range = range;
+  }
+
+  /** For files that speak only for some of the shard's rows. */
+  FileMaker within(KeyRange part) {
+    return new FileMaker(context, host, range.intersect(part), abandoned);
+  }
+
+  static void check(BooleanSupplier cancelled) {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException("the work on the shard was cancelled");
+    }
+  }
+
+  /** Opens the cursors of a flush, a compaction or a run, which charge {@code scope}. */
+  interface Inputs extends Function<ReadScope, List<CellCursor>> {}
+
+  /**
+   * @throws MemoryMeter.TooLargeException only if the plan could have fewer inputs
+   */
+  SortedFile compact(
+      CompactionPlan plan,
+      WriteHistorySnapshot checkpoint,
+      BooleanSupplier cancelled,
+      LongConsumer pace) {
+    Inputs inputs = scope -> plan.inputs().stream().map(it -> it.uncachedCursor(scope)).toList();
+    try (var meter =
+        plan.canBeHalved()
+            ? MemoryMeter.limited(context.budget(), Use.COMPACTION)
+            : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
+      long bytes = plan.inputs().stream().mapToLong(it -> it.ref().bytes()).sum();
+      return write(
+          inputs,
+          meter,
+          FileLayout.of(blockBytes(), bytes),
+          plan.reach(),
+          checkpoint,
+          cancelled,
+          pace);
+    }
+  }
+
+  /** Writes what is in memory, or in runs. */
+  SortedFile write(
+      Inputs inputs,
+      CompactionScope reach,
+      WriteHistorySnapshot checkpoint,
+      BooleanSupplier cancelled) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
+      return write(
+          inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled, UNPACED);
+    }
+  }
+
+  private SortedFile write(
+      Inputs inputs,
+      MemoryMeter meter,
+      FileLayout layout,
+      CompactionScope reach,
+      WriteHistorySnapshot checkpoint,
+      BooleanSupplier cancelled,
+      LongConsumer pace) {
+    check(cancelled);
+    StoragePath path = host.newFilePath();
+    try (FileWriter file = context.storage().createFile(path)) {
+      var writer =
+          new SortedFileWriter(
+              bytes -> {
+                pace.accept(bytes.remaining());
+                file.write(bytes);
+              },
+              layout);
+      sift(inputs, meter, reach, writer, cancelled);
+      var ref = new FileRef(path, writer.finish(checkpoint), range, file.commit());
+      FileReader stored = context.storage().openFile(path, ref.locator());
+      return SortedFile.writtenBy(writer, stored, context.cache(), ref);
+    } catch (RuntimeException e) {
+      // A commit that failed may yet take effect, so the name is never used again.
+      if (!(e instanceof StorageException it && it.reason() == StorageException.Reason.FULL)) {
+        abandoned.add(path);
+      }
+      throw e;
+    }
+  }
+
+  /** Gives {@code writer} those of the cursors' cells that are worth keeping. */
+  void sift(
+      Inputs inputs,
+      MemoryMeter meter,
+      CompactionScope reach,
+      SortedFileWriter writer,
+      BooleanSupplier cancelled) {
+    var sieve = new CompactionFilter(host.schema(), host.agreed(), reach);
+    long largestCell = 0;
+    var cells =
+        new MergedCursor(
+            inputs.apply(ReadScope.waiting(meter)), StoredCell.beforeRow(range.start()));
+    for (StoredCell cell = cells.current();
+        cell != null && cell.isBeforeEndOf(range);
+        cells.next(), cell = cells.current()) {
+      if (sieve.keeps(cell)) {
+        int held = Math.min(cell.columnBytes(), writer.chunkBytes());
+        if (held > largestCell) {
+          meter.charge(WRITERS_COPIES * (held - largestCell));
+          largestCell = held;
+        }
+        writer.add(cell);
+      }
+      if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {
+        check(cancelled);
+      }
+    }
+  }
+
+  /** Sieves that all keep the same cells, whenever they are used. */
+  Supplier<CompactionFilter> sievesAsOfNow(CompactionScope reach) {
+    Schema schema = host.schema();
+    ClusterInstant agreed = host.agreed();
+    return () -> new CompactionFilter(schema, agreed, reach);
+  }
+
+  int blockBytes() {
+    return context.settings().blockBytes();
+  }
+
+  /** The names given up since the last call. */
+  List<StoragePath> takeAbandoned() {
+    List<StoragePath> paths = new ArrayList<>();
+    for (StoragePath path = abandoned.poll(); path != null; path = abandoned.poll()) {
+      paths.add(path);
+    }
+    return paths;
+  }
+}

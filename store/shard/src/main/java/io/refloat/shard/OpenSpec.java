@@ -1,0 +1,41 @@
+package io.refloat.shard;
+
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReplaySource;
+import io.refloat.shard.run.WalBackedFiles;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A shard's record, as the coordinator gave it.
+ *
+ * @param files in any order
+ * @param inheritances in any order
+ * @param replayMemoryBytes replayed edits beyond this much are spilled to sorted files, which are
+ *     reported with the first flush
+ * @param filesLostThroughEpoch flushed edits of this epoch and earlier ones may be in no file,
+ *     since an operator has given up some; 0 if none
+ * @param givenUp further files, which are lost. What is left of them is copied into new ones
+ * @param inPlaceOfSpills set if storage is too full for spills. Those edits then stay in the log
+ */
+public record OpenSpec(
+    Epoch epoch,
+    KeyRange range,
+    List<FileRef> files,
+    List<ReplaySource> inheritances,
+    long replayMemoryBytes,
+    long filesLostThroughEpoch,
+    List<FileRef> givenUp,
+    Optional<WalBackedFiles> inPlaceOfSpills) {
+  /** Of a shard that has lost nothing. */
+  public OpenSpec(
+      Epoch epoch,
+      KeyRange range,
+      List<FileRef> files,
+      List<ReplaySource> inheritances,
+      long replayMemoryBytes) {
+    this(epoch, range, files, inheritances, replayMemoryBytes, 0, List.of(), Optional.empty());
+  }
+}

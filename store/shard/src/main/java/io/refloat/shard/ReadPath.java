@@ -1,0 +1,188 @@
+package io.refloat.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.environment.Environment;
+import io.refloat.shard.PinnedMemtables.FirstPiece;
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.file.FileSample;
+import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.read.ReadPlan;
+import io.refloat.shard.read.Reads;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's current {@link ReadView}, and reading them. Reads from memory take no lock. */
+final class ReadPath {
+  /** Sources that a read has entered, and the last edit that it sees in their memory tables. */
+  record View(ReadView sources, long through) {}
+
+  private record Stored(List<SortedFile> files, ReaderCount readers) {}
+
+  private final Environment environment;
+  private final PinnedMemtables heldTables;
+  private final BooleanSupplier abandoned;
+  private final AtomicReference<ReadView> sources;
+
+  ReadPath(ShardContext context, ReadView initial, BooleanSupplier abandoned) {
+    this.environment = context.environment();
+    this.heldTables = context.heldTables();
+    this.abandoned = abandoned;
+    sources = new AtomicReference<>(initial);
+  }
+
+  /** Whether its server has stopped counting it. */
+  boolean isAbandoned() {
+    return abandoned.getAsBoolean();
+  }
+
+  ReadView current() {
+    return requireNonNull(sources.get());
+  }
+
+  /** Swaps the sources for others with the same meaning, and returns the old ones. */
+  ReadView replace(UnaryOperator<ReadView> change) {
+    return requireNonNull(sources.getAndUpdate(change));
+  }
+
+  /**
+   * Enters the sources with the edits up to a counter. That is asked for only after they are held:
+   * with an earlier one, the read might need versions that a flush has since left out. And the live
+   * table must be the same afterwards, or the counter may cover edits that are in the next.
+   */
+  View enter(LongSupplier through) {
+    while (true) {
+      ReadView held = hold();
+      long counter = through.getAsLong();
+      if (held.live().equals(current().live())) {
+        return new View(held, counter);
+      }
+      held.readers().leave();
+    }
+  }
+
+  /** Keeps a view, as far as there is room, for the further pieces of a row that it has cut. */
+  void keep(View view, long micros) {
+    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources());
+  }
+
+  /** Null if it has been let go. */
+  @Nullable View enterKept(long counter, long micros) {
+    ReadView kept = heldTables.keptAt(new FirstPiece(this, counter, micros));
+    return kept != null && kept.readers().enter() ? new View(kept, counter) : null;
+  }
+
+  void finishKept(long counter, long micros) {
+    heldTables.finished(new FirstPiece(this, counter, micros));
+  }
+
+  boolean keepsReplacedFiles() {
+    return heldTables.keepsReplacedFilesOf(this);
+  }
+
+  /** For one who is about to wait for the readers of those files. */
+  void letGoOfReplacedFiles() {
+    heldTables.letGoOfReplacedFilesOf(this);
+  }
+
+  /** Has the server count the memory tables of {@code held}, even once they are replaced. */
+  PinnedMemtables.Hold count(ReadView held) {
+    return heldTables.hold(this, held);
+  }
+
+  /**
+   * Runs a read. While it waits for storage, the memory tables that it holds are counted. It holds
+   * none while it waits for memory, which another client can keep it doing for a minute, and so it
+   * may be run more than once.
+   */
+  <T> T read(
+      Supplier<View> enter,
+      ReadStart start,
+      ReadScope scope,
+      BiFunction<View, List<CellCursor>, T> read) {
+    if (scope.mayWait()) {
+      fetchSideBySide(start, scope);
+    }
+    Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
+    return scope.beginAgainForMemory(
+        () -> {
+          View view = enter.get();
+          ReadView held = view.sources();
+          try (var _ = scope.mayWait() ? count(held) : null) {
+            return read.apply(
+                view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
+          } finally {
+            held.readers().leave();
+          }
+        });
+  }
+
+  /**
+   * A merge seeks in one file after another, and on a cold shard would add up their round trips.
+   */
+  private void fetchSideBySide(ReadStart start, ReadScope scope) {
+    Stored held = holdOnly(ReadView::stored);
+    try {
+      List<SortedFile> cold = held.files().stream().filter(start::wouldWaitFor).toList();
+      if (cold.size() >= 2) {
+        scope.rehearse(
+            () -> Prefetcher.forEach(environment, cold, it -> start.prefetch(it, scope)));
+      }
+    } finally {
+      held.readers().leave();
+    }
+  }
+
+  Midpoint midpoint(Function<SortedFile, FileSample> sample) {
+    Stored held = holdOnly(ReadView::files);
+    try {
+      return Midpoint.of(held.files().stream().map(sample).toList());
+    } finally {
+      held.readers().leave();
+    }
+  }
+
+  void prefetch(HotBlocks.Batch batch, ReadScope scope) {
+    Stored held = holdOnly(ReadView::stored);
+    try {
+      batch.fetch(held.files(), scope);
+    } finally {
+      held.readers().leave();
+    }
+  }
+
+  /** For work that needs no memory table, and so must keep none alive while it waits. */
+  private Stored holdOnly(Function<ReadView, List<SortedFile>> files) {
+    ReadView held = hold();
+    return new Stored(files.apply(held), held.readers());
+  }
+
+  private ReadView hold() {
+    ReadView held = current();
+    while (!held.readers().enter()) {
+      held = current();
+    }
+    return held;
+  }
+
+  ResultRow row(
+      LongSupplier through, byte[] row, Supplier<ReadPlan> plan, long maxBytes, ReadScope scope) {
+    ReadStart start = ReadStart.ofRow(row);
+    return read(
+        () -> enter(through),
+        start,
+        scope,
+        (_, cursors) -> Reads.row(cursors, start.key(), plan.get(), maxBytes, scope));
+  }
+}

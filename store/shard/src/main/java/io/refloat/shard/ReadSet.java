@@ -1,0 +1,167 @@
+package io.refloat.shard;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.edit.EditBuilder;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.PickedVersions;
+import io.refloat.shard.read.ReadPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells of its row on which a change depends, as they were read under one schema.
+ *
+ * @param newest of each column that it increments or otherwise reads
+ * @param selected by its condition on cells
+ * @param picked the {@link PickedVersions} that its puts in place may replace
+ */
+record ReadSet(
+    Schema schema, List<ResultCell> newest, List<ResultCell> selected, List<ResultCell> picked) {
+  /** More than the largest change's counters and the largest value of a condition take. */
+  private static final long MAX_BYTES_READ = 32 << 20;
+
+  /** Tens of thousands of small columns. */
+  private static final long FIRST_LOOK_AHEAD_BYTES = 1 << 20;
+
+  /** Each read whose columns have expired before they were used is followed by a longer one. */
+  static long lookAheadAfter(long bytes) {
+    return Math.clamp(2 * bytes, FIRST_LOOK_AHEAD_BYTES, MAX_BYTES_READ);
+  }
+
+  /** Reads them, with every edit up to {@code through}, be it durable or not. */
+  record Reader(ReadPath contents, LongSupplier through) {
+    ReadSet read(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
+      List<ResultCell> newest = newest(change, schema, now, scope);
+      List<ResultCell> selected = List.of();
+      if (change.condition() instanceof Condition.OnCells condition) {
+        var plan = new ReadPlan(condition.selection(), schema, now);
+        selected = cells(change, plan, scope, "the cells that the condition selects are too large");
+      }
+      return new ReadSet(schema, newest, selected, picked(change, schema, now, scope));
+    }
+
+    /**
+     * The same, to be used later.
+     *
+     * @param lookAheadBytes how much to read in spite of a limit on columns, for those that take
+     *     the place of expired ones
+     */
+    Early readEarly(
+        Change change, Schema schema, ClusterInstant now, long lookAheadBytes, ReadScope scope) {
+      Selection selection =
+          change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
+      int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
+      if (lookAheadBytes > 0 && limit < Integer.MAX_VALUE) {
+        var plan = new ReadPlan(selection.withAllColumns(), schema, now);
+        ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
+        if (!row.more() || columnsIn(row.cells()) > limit) {
+          List<ResultCell> newest = newest(change, schema, now, scope);
+          var read = new ReadSet(schema, newest, row.cells(), picked(change, schema, now, scope));
+          return new Early(read, limit, row.more());
+        }
+        scope.dropResult();
+      }
+      ReadSet read = read(change, schema, now, scope);
+      return new Early(read, limit, columnsIn(read.selected()) == limit);
+    }
+
+    private List<ResultCell> newest(
+        Change change, Schema schema, ClusterInstant now, ReadScope scope) {
+      List<Column> columns = EditBuilder.columnsRead(change);
+      if (columns.isEmpty()) {
+        return List.of();
+      }
+      var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
+      return cells(change, plan, scope, "the cells to increment are too large to be counters");
+    }
+
+    private List<ResultCell> picked(
+        Change change, Schema schema, ClusterInstant now, ReadScope scope) {
+      var versions = new PickedVersions(change, schema);
+      if (!versions.needsRead()) {
+        return List.of();
+      }
+      ReadStart start = ReadStart.ofRow(change.row());
+      List<ResultCell> found =
+          contents.read(
+              () -> contents.enter(through),
+              start,
+              scope,
+              (_, cursors) -> versions.read(cursors, start.key(), scope));
+      if (!versions.needsWalk()) {
+        return found;
+      }
+      return contents.read(
+          () -> contents.enter(through),
+          start,
+          scope,
+          (_, cursors) -> versions.walk(cursors, start.key(), now, scope));
+    }
+
+    private List<ResultCell> cells(
+        Change change, ReadPlan plan, ReadScope scope, String ifTooLarge) {
+      ResultRow row = contents.row(through, change.row(), () -> plan, MAX_BYTES_READ, scope);
+      if (row.more()) {
+        throw new InvalidRequestException(ifTooLarge);
+      }
+      return row.cells();
+    }
+  }
+
+  /**
+   * What was read a while ago, of a row that has had no edit since. To read it again whenever a
+   * cell has expired would never end on a row whose cells expire all the time.
+   *
+   * @param mayHaveMore whether the row may have columns to select after those that were read
+   */
+  record Early(ReadSet read, int maxColumns, boolean mayHaveMore) {
+    /** What would be read now, or null if only a new read can tell. */
+    @Nullable ReadSet at(Schema present, ClusterInstant now) {
+      if (!read.schema().equals(present)) {
+        return null;
+      }
+      Predicate<ResultCell> kept =
+          it -> it.timestampMicros() >= present.named(it.column().family()).oldestKept(now);
+      List<ResultCell> selected = new ArrayList<>();
+      int columns = 0;
+      for (ResultCell cell : read.selected()) {
+        if (kept.test(cell)) {
+          columns += selected.isEmpty() || !isOfOneColumn(selected.getLast(), cell) ? 1 : 0;
+          if (columns > maxColumns) {
+            break;
+          }
+          selected.add(cell);
+        }
+      }
+      return mayHaveMore && columns < maxColumns
+          ? null
+          : new ReadSet(
+              present, read.newest().stream().filter(kept).toList(), selected, read.picked());
+    }
+  }
+
+  private static int columnsIn(List<ResultCell> cells) {
+    int columns = 0;
+    for (int i = 0; i < cells.size(); i++) {
+      columns += i == 0 || !isOfOneColumn(cells.get(i - 1), cells.get(i)) ? 1 : 0;
+    }
+    return columns;
+  }
+
+  private static boolean isOfOneColumn(ResultCell one, ResultCell other) {
+    return one.column().family().equals(other.column().family())
+        && Arrays.equals(one.column().qualifier(), other.column().qualifier());
+  }
+}

@@ -1,0 +1,76 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.SalvagedCells;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReplaySource;
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.SharedStorage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Copies what live disks still have of the files that an operator has given up, into new files. */
+record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSupplier cancelled) {
+  /** The files that take its place, which are none if nothing is left. */
+  List<SortedFile> ofSortedFile(FileRef ref) {
+    List<FileRemains> remains = storage.salvageFile(ref.path());
+    var sound =
+        SalvagedCells.in(ref.path(), remains, false, it -> isIn(ref.range(), it), this::read);
+    Iterator<WriteHistorySnapshot> left = sound.checkpoints(_ -> true);
+    boolean hasCheckpoint = left.hasNext();
+    List<CellCursor> cursors = sound.cursors();
+    if (cursors.isEmpty() && !hasCheckpoint) {
+      return List.of();
+    }
+    WriteHistorySnapshot checkpoint = hasCheckpoint ? left.next() : Spills.NO_CHECKPOINT;
+    return List.of(
+        files
+            .within(ref.range())
+            .write(_ -> cursors, CompactionScope.SCATTERED, checkpoint, cancelled));
+  }
+
+  /** Files like spilled ones. The log or other runs may have some of the same cells. */
+  List<SortedFile> ofRuns(ReplaySource inheritance, KeyRange range, DedupLoader dedup) {
+    long epoch = inheritance.epoch().value();
+    long flushed = inheritance.flushedThrough();
+    var written = new ArrayList<SortedFile>();
+    inheritance
+        .lostRuns()
+        .forEach(
+            (path, remains) -> {
+              var sound =
+                  SalvagedCells.in(
+                      path,
+                      remains,
+                      true,
+                      it -> it.epoch() == epoch && it.counter() > flushed && isIn(range, it),
+                      this::read);
+              sound
+                  .checkpoints(asOf -> asOf.epoch() == epoch && asOf.counter() > flushed)
+                  .forEachRemaining(dedup::absorb);
+              List<CellCursor> cursors = sound.cursors();
+              if (!cursors.isEmpty()) {
+                written.add(
+                    files.write(
+                        _ -> cursors, CompactionScope.SCATTERED, Spills.NO_CHECKPOINT, cancelled));
+              }
+            });
+    return written;
+  }
+
+  private static boolean isIn(KeyRange range, StoredCell cell) {
+    return range.contains(cell.array(), cell.rowFrom(), cell.rowTo());
+  }
+
+  private void read(long bytes) {
+    FileMaker.check(cancelled);
+    host.salvaged(bytes);
+  }
+}

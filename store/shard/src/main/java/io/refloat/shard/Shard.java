@@ -1,0 +1,294 @@
+package io.refloat.shard;
+
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.FileSample;
+import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.ReadPlan;
+import io.refloat.shard.read.Reads;
+import io.refloat.shard.run.SortedRun;
+import io.refloat.storage.Locator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
+ * of threads may call at once. Ownership, leases, size limits and back-pressure are the host's.
+ *
+ * <p>Methods that touch storage fail with a {@code StorageException} or a {@code
+ * CorruptDataException}, change nothing when they do, and may be called again.
+ */
+public final class Shard {
+  private final ShardContext context;
+  private final ShardHost host;
+  private final Epoch epoch;
+  private final KeyRange range;
+  private final InFlightEdits inFlight = new InFlightEdits();
+  private final ReadPath contents;
+  private final WritePath writes;
+  private final RunMaker runs;
+  private final ShardMaintenance upkeep;
+
+  private Shard(ShardContext context, OpenSpec opening, ShardHost host, BooleanSupplier cancelled) {
+    this.context = context;
+    this.host = host;
+    this.epoch = opening.epoch();
+    this.range = opening.range();
+    WriteHistory history = context.newHistory();
+    var files = new FileMaker(context, host, range);
+    var salvage = new Salvage(context.storage(), host, files, cancelled);
+    var salvaged = new ArrayList<SortedFile>();
+    opening.givenUp().forEach(ref -> salvaged.addAll(salvage.ofSortedFile(ref)));
+    ReadView sources = new ShardLoader(context, opening, history).load(salvage, salvaged);
+    contents = new ReadPath(context, sources, inFlight::isAbandoned);
+    writes = new WritePath(host, opening, contents, inFlight, history);
+    runs = new RunMaker(context, opening, contents, files);
+    upkeep = new ShardMaintenance(host, contents, writes, files, !opening.inheritances().isEmpty());
+    upkeep.replaced(opening.givenUp(), salvaged);
+  }
+
+  /**
+   * Opens the files and inherited runs, and replays the rest. The shard has all of its history when
+   * this returns, and not before, so no new edit ever races an old one.
+   *
+   * @throws CancellationException if cancelled
+   */
+  public static Shard open(
+      ShardContext context, OpenSpec opening, ShardHost host, BooleanSupplier cancelled) {
+    return new Shard(context, opening, host, cancelled);
+  }
+
+  /**
+   * Prepares a change and gives its edit to {@link ShardHost#log}, unless its outcome is already
+   * known. The future completes, never exceptionally, once the outcome is durable. A condition or
+   * an increment reads its row within {@code scope}, and sees edits still in flight; other changes
+   * never read. Whatever one change waits for, it holds up no change of another row, and those of
+   * its own only if that row is too large to be read under the lock.
+   */
+  public CompletableFuture<Outcome> write(Change change, ReadScope scope) {
+    return writes.write(change, scope);
+  }
+
+  /** The same for a caller that has no deadline. */
+  public CompletableFuture<Outcome> write(Change change) {
+    return unhurried(scope -> write(change, scope));
+  }
+
+  /**
+   * One row, with no cells if there is none, cut between two columns once it holds {@code
+   * maxBytes}. A bad request is an {@code InvalidRequestException}.
+   */
+  public ResultRow get(byte[] row, Selection selection, int maxBytes, ReadScope scope) {
+    return get(row, () -> plan(selection), maxBytes, scope);
+  }
+
+  /** The same, but a column that alone holds {@code maxBytes} is cut between two versions. */
+  public ResultRow getCuttingColumns(
+      byte[] row, Selection selection, int maxBytes, ReadScope scope) {
+    return get(row, () -> plan(selection).cuttingColumns(true), maxBytes, scope);
+  }
+
+  private ResultRow get(byte[] row, Supplier<ReadPlan> plan, int maxBytes, ReadScope scope) {
+    if (!range.contains(row)) {
+      throw new InvalidRequestException("the row lies outside the shard");
+    }
+    return contents.row(inFlight::durableThrough, row, plan, maxBytes, scope);
+  }
+
+  /** As {@link #get}, for a caller that has no deadline. */
+  public ResultRow get(byte[] row, Selection selection, int maxBytes) {
+    return unhurried(scope -> get(row, selection, maxBytes, scope));
+  }
+
+  /** One page of rows. A bad request is an {@code InvalidRequestException}. */
+  public Page scan(ScanSpec scan, ReadScope scope) {
+    if (!range.contains(scan.range().start())) {
+      throw new InvalidRequestException("the scan starts outside the shard");
+    }
+    var instant = new ScanInstant(epoch, contents, inFlight::durableThrough, scan);
+    long work = context.settings().pageWork();
+    Page page =
+        contents.read(
+            instant::choose,
+            ReadStart.ofScan(scan.range()),
+            scope,
+            (view, cursors) -> {
+              ReadPlan plan = instant.plan(host).cuttingColumns(scan.cutsColumns());
+              Page read = Reads.page(cursors, instant.chosen(), range, scan, plan, work, scope);
+              instant.keepForTheRest(view, read);
+              return read;
+            });
+    return instant.isSpoiled(contents.current().files(), host.agreed().micros())
+        ? Page.ROW_CHANGED
+        : page;
+  }
+
+  /** The same for a caller that has no deadline. */
+  public Page scan(ScanSpec scan) {
+    return unhurried(scope -> scan(scan, scope));
+  }
+
+  /**
+   * Reports the compactions whose inputs a row that was read in pieces needed until now. To be
+   * called every so often. Never blocks.
+   */
+  public void reportCompactions() {
+    upkeep.reportCompactions();
+  }
+
+  /** Where it would best be split for its size. Reads some blocks of each file's index. */
+  public Midpoint midpoint() {
+    return contents.midpoint(file -> unhurried(scope -> FileSample.of(file, scope)));
+  }
+
+  /** Its part of {@code hot}, for whoever opens it next. Touches no storage. */
+  public byte[] listOf(HotBlocks hot) {
+    ReadView sources = contents.current();
+    List<SortedFile> ownRuns = sources.unflushed().runs().stream().map(SortedRun::cells).toList();
+    return hot.encodeFor(ReadView.plus(sources.stored(), ownRuns));
+  }
+
+  /** Brings blocks that were hot under an earlier owner into the cache. Blocks. */
+  public void prefetch(HotBlocks.Batch batch) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
+      contents.prefetch(batch, ReadScope.waiting(meter));
+    }
+  }
+
+  private <T> T unhurried(Function<ReadScope, T> request) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
+      return request.apply(ReadScope.waiting(meter));
+    }
+  }
+
+  /** Made once a read has chosen its edits, so that none was written under a later schema. */
+  private ReadPlan plan(Selection selection) {
+    return new ReadPlan(selection, host.schema(), host.expiry());
+  }
+
+  /**
+   * Begins to turn every edit so far into a run. This half waits for no append, so a server that
+   * begins all of its seals before it finishes any waits for its log just once.
+   */
+  public PendingSeal beginSeal() {
+    long through = writes.freeze();
+    return () -> {
+      runs.sealThrough(through, inFlight::isAbandoned);
+      return upkeep.sealed();
+    };
+  }
+
+  /** The heap that the edits since the last seal take. Cheap. */
+  public long liveTableBytes() {
+    return contents.current().live().heapBytes();
+  }
+
+  /** Whether {@link #mergeRuns} would do anything. Cheap. */
+  public boolean needsMergeOfRuns() {
+    return runs.needsMerge();
+  }
+
+  /**
+   * Merges some runs into one, if that is worth doing. Touches no storage, and holds nothing up.
+   *
+   * @throws CancellationException if cancelled, or if the shard is abandoned
+   */
+  public void mergeRuns(BooleanSupplier cancelled) throws InterruptedException {
+    runs.merge(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+  }
+
+  /**
+   * Writes every edit so far, and the inherited ones, to a sorted file, and reports it to {@link
+   * ShardHost#filesChanged}. It first waits for those in flight to be applied. Does nothing if
+   * there are none. Flushes take turns; writes, reads and a compaction go on meanwhile.
+   *
+   * @throws CancellationException if the shard is abandoned
+   */
+  public void flush() throws InterruptedException {
+    upkeep.flush(inFlight::isAbandoned);
+  }
+
+  /** Whether {@link #compact} would do anything. Cheap. */
+  public boolean needsCompaction() {
+    return upkeep.compactionPlan() != null;
+  }
+
+  /**
+   * Merges some files into one, if that is worth doing, waits until no read uses them, and reports
+   * to {@link ShardHost#filesChanged}. Compactions take turns.
+   *
+   * @param cancelled asked every few cells
+   * @param pace told the size of each write before it is made, and may hold that up
+   * @throws CancellationException if cancelled, or if the shard is abandoned
+   */
+  public void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** The same at full speed. */
+  public void compact(BooleanSupplier cancelled) throws InterruptedException {
+    compact(cancelled, FileMaker.UNPACED);
+  }
+
+  /** The same for all the files that it has now, even a single one, which sheds its dead cells. */
+  public void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    upkeep.compactAll(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. */
+  public void shrinkRetryMemory(long bytes) {
+    writes.shrinkRetryMemory(bytes);
+  }
+
+  /** Answers every later change with {@code NotServing}, so that the next flush is the last. */
+  public void stopWrites() {
+    writes.stop();
+  }
+
+  /**
+   * Gives the shard up, as when its log has failed: changes in flight become {@code Uncertain},
+   * later ones {@code NotServing}, and flushes and compactions are cancelled. Never blocks.
+   */
+  public void abandon() {
+    inFlight.abandon();
+  }
+
+  /** Cheap, and takes no lock. */
+  public ShardUsage usage() {
+    ShardMaintenance.Flushed flushed = upkeep.flushed();
+    ReadView sources = contents.current();
+    return new ShardUsage(
+        sources.heapBytes(),
+        writes.retryMemoryBytes(),
+        writes.lastCounter(),
+        flushed.through(),
+        flushed.inheritance(),
+        sources.allFiles().size());
+  }
+
+  /** Has the reader of each file find out where it lies now. Never blocks. */
+  public Map<FileRef, CompletableFuture<Locator>> relocateFiles() {
+    var locators = new LinkedHashMap<FileRef, CompletableFuture<Locator>>();
+    contents.current().files().forEach(file -> locators.put(file.ref(), file.relocate()));
+    return locators;
+  }
+}

@@ -1,0 +1,136 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.model.CheckpointedRun;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReplaySource;
+import io.refloat.shard.model.RunOutline;
+import io.refloat.shard.run.RunFormat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Gathers a shard's past: opens its files and inherited runs, and replays what is in neither. */
+final class ShardLoader {
+  private final ShardContext context;
+  private final OpenSpec opening;
+  private final WriteHistory history;
+  private final List<ReplaySource> inheritances;
+
+  ShardLoader(ShardContext context, OpenSpec opening, WriteHistory history) {
+    this.context = context;
+    this.opening = opening;
+    this.history = history;
+    inheritances =
+        opening.inheritances().stream()
+            .sorted(Comparator.comparingLong(inheritance -> inheritance.epoch().value()))
+            .toList();
+  }
+
+  /** Fills the history, and returns the shard's sources, with {@code salvaged} among its files. */
+  ReadView load(Salvage salvage, List<SortedFile> salvaged) {
+    try (var dedup = new DedupLoader(context, history)) {
+      return load(dedup, salvage, salvaged);
+    }
+  }
+
+  private ReadView load(DedupLoader dedup, Salvage salvage, List<SortedFile> salvaged) {
+    FileMaker files = salvage.files();
+    BooleanSupplier cancelled = salvage.cancelled();
+    List<SortedFile> recorded =
+        ReadView.plus(
+            Prefetcher.of(context.environment(), opening.files(), this::open).all(), salvaged);
+    dedup.restore(recorded);
+    List<SortedFile> runs = openRuns(dedup);
+    var ofLostRuns = new ArrayList<SortedFile>();
+    inheritances.forEach(it -> ofLostRuns.addAll(salvage.ofRuns(it, rangeOf(it), dedup)));
+    long memoryBytes =
+        opening.replayMemoryBytes() - runs.stream().mapToLong(SortedFile::heapBytes).sum();
+    dedup.reserveBuffers(
+        inheritances.stream().mapToLong(ReplaySource::bufferBytes).max().orElse(0));
+    var spills = new Spills(context.environment(), files, cancelled);
+    WalBackedEdits left =
+        opening
+            .inPlaceOfSpills()
+            .map(
+                rebuilt ->
+                    new WalBackedEdits(
+                        rebuilt, opening, files.sievesAsOfNow(CompactionScope.SCATTERED)))
+            .orElse(null);
+    var replay = new WalReplay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
+    Sequence filed =
+        recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
+    for (ReplaySource inheritance : inheritances) {
+      replayTail(inheritance, replay, filed);
+    }
+    var live = new SkipListMemtable(opening.epoch());
+    return new ReadView(
+        live, ImmutableMemtables.NONE, replay.finish(), recorded, new ReaderCount());
+  }
+
+  private SortedFile open(FileRef ref) {
+    return SortedFile.open(context.storage(), context.cache(), ref);
+  }
+
+  /** The runs keep their indexes at hand, for as long as those fit in half of the memory. */
+  private List<SortedFile> openRuns(DedupLoader dedup) {
+    long room = opening.replayMemoryBytes() / 2;
+    List<SortedFile> runs = new ArrayList<>();
+    for (ReplaySource inheritance : inheritances) {
+      RunFormat format = context.runFormat(inheritance.epoch(), rangeOf(inheritance));
+      for (CheckpointedRun run : unflushedRuns(inheritance)) {
+        SortedFile.Opened opened = format.open(run);
+        dedup.absorb(opened.checkpoint());
+        if (opened.file().heapBytes() > room) {
+          opened.file().holdNothing();
+        }
+        room -= opened.file().heapBytes();
+        runs.add(opened.file());
+      }
+    }
+    return List.copyOf(runs);
+  }
+
+  /** The list of runs may be older than the last flush, which then ended where one of them does. */
+  private static List<CheckpointedRun> unflushedRuns(ReplaySource inheritance) {
+    List<CheckpointedRun> runs =
+        inheritance.runs().stream()
+            .dropWhile(run -> run.outline().through() <= inheritance.flushedThrough())
+            .toList();
+    long counter = inheritance.flushedThrough();
+    for (CheckpointedRun run : runs) {
+      RunOutline outline = run.outline();
+      if (outline.after() < counter || (outline.after() > counter && !inheritance.hasHoles())) {
+        throw new CorruptDataException(
+            "a run of %s from edit %d on follows edit %d"
+                .formatted(inheritance.epoch(), outline.after() + 1, counter));
+      }
+      counter = outline.through();
+    }
+    return runs;
+  }
+
+  private void replayTail(ReplaySource inheritance, WalReplay replay, Sequence filed) {
+    List<RunOutline> runs =
+        unflushedRuns(inheritance).stream().map(CheckpointedRun::outline).toList();
+    try {
+      if (inheritance.epoch().value() > opening.filesLostThroughEpoch()) {
+        ReplayFilter.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
+      }
+      var strand = new ReplayFilter(inheritance, rangeOf(inheritance), runs);
+      replay.takeAll(strand, inheritance.tail(), inheritance.tailAgain());
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException("the log of " + inheritance.epoch(), e);
+    }
+  }
+
+  private KeyRange rangeOf(ReplaySource inheritance) {
+    return inheritance.range().intersect(opening.range());
+  }
+}

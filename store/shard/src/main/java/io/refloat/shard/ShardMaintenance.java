@@ -1,0 +1,239 @@
+package io.refloat.shard;
+
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.compaction.CompactionPlan;
+import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.model.FileRef;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Flushes and compactions. Each writes its file first and only then changes the shard, in one step,
+ * so one that fails has changed nothing that matters and can simply be run again.
+ */
+final class ShardMaintenance {
+  /** What the reported files hold. */
+  record Flushed(long through, boolean inheritance) {}
+
+  /** A compaction whose inputs can be deleted once they are {@code unread}. */
+  private record Unreported(
+      List<SortedFile> outputs, List<FileRef> inputs, CompletableFuture<Void> unread) {}
+
+  private final ShardHost host;
+  private final ReadPath contents;
+  private final WritePath writes;
+  private final FileMaker files;
+  private final Lock flushing = new ReentrantLock();
+  private final Lock compacting = new ReentrantLock();
+
+  /** Held from installing a flushed file to reporting it, so that its removal is reported later. */
+  private final Lock reporting = new ReentrantLock();
+
+  /** In order. They are taken only while {@link #reporting} is held. */
+  private final Queue<Unreported> unreported = new ConcurrentLinkedQueue<>();
+
+  private volatile Flushed flushed;
+
+  /** What a flush that failed had come to, so that the next writes no spill again. */
+  private @Nullable RecoveredEdits partlySpilled;
+
+  ShardMaintenance(
+      ShardHost host, ReadPath contents, WritePath writes, FileMaker files, boolean inherits) {
+    this.host = host;
+    this.contents = contents;
+    this.writes = writes;
+    this.files = files;
+    this.flushed = new Flushed(0, !inherits);
+  }
+
+  /**
+   * The opening has put {@code salvaged} in the place of lost files. That is reported as a
+   * compaction is, and so only once the shard serves: an opening may be tried again.
+   */
+  void replaced(List<FileRef> lost, List<SortedFile> salvaged) {
+    if (!lost.isEmpty()) {
+      unreported.add(new Unreported(salvaged, lost, CompletableFuture.allOf()));
+    }
+  }
+
+  void flush(BooleanSupplier cancelled) throws InterruptedException {
+    flushing.lockInterruptibly();
+    try {
+      if (flushed.through() < writes.lastCounter() || !contents.current().inherited().isEmpty()) {
+        flush(writes.takeForFlush().awaitDurable(), cancelled);
+      } else if (!flushed.inheritance()) {
+        flushed = new Flushed(flushed.through(), true);
+        report(List.of(), List.of());
+      }
+    } finally {
+      flushing.unlock();
+    }
+  }
+
+  private void flush(WriteHistorySnapshot checkpoint, BooleanSupplier cancelled) {
+    RecoveredEdits inherited = spillWhatIsLeftInLog(cancelled);
+    ReadView sources = contents.current();
+    FileMaker.Inputs cursors =
+        scope ->
+            ReadView.plus(sources.unflushed().takenCursors(scope), inherited.cursorsToFlush(scope));
+    SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
+    List<SortedFile> written = ReadView.plus(inherited.spilled(), List.of(file));
+    partlySpilled = null;
+    reporting.lock();
+    try {
+      ReadView before = contents.replace(current -> current.withFlushed(written));
+      if (!inherited.runs().isEmpty()) {
+        contents.letGoOfReplacedFiles();
+        try (var _ = contents.count(before)) {
+          before.readers().drain(); // the report lets their files be deleted
+        }
+      }
+      flushed = new Flushed(checkpoint.asOf().counter(), true);
+      report(written, List.of());
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  /** Leaves the flush as many of those files as it can merge. Reads see none of this yet. */
+  private RecoveredEdits spillWhatIsLeftInLog(BooleanSupplier cancelled) {
+    RecoveredEdits rest = partlySpilled != null ? partlySpilled : contents.current().inherited();
+    while (rest.leftInLog().size() > WalBackedEdits.MOST_MERGED) {
+      List<SortedFile> some = rest.leftInLog().subList(0, WalBackedEdits.MOST_MERGED);
+      FileMaker.Inputs cursors =
+          scope -> some.stream().map(it -> it.uncachedCursor(scope)).toList();
+      SortedFile file =
+          files.write(cursors, CompactionScope.SCATTERED, Spills.NO_CHECKPOINT, cancelled);
+      rest = rest.withSpilled(some, file);
+      partlySpilled = rest;
+    }
+    return rest;
+  }
+
+  /** The runs, and the flush that they follow. Never between a flush's install and its report. */
+  SealedRuns sealed() throws InterruptedException {
+    reporting.lockInterruptibly();
+    try {
+      return new SealedRuns(flushed.through(), contents.current().unflushed().runs());
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  @Nullable CompactionPlan compactionPlan() {
+    return CompactionPlan.of(contents.current().files(), files.blockBytes());
+  }
+
+  void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    compacting.lockInterruptibly();
+    try {
+      CompactionPlan plan = compactionPlan();
+      if (plan != null) {
+        compactWhatFits(plan, cancelled, pace);
+      }
+    } finally {
+      compacting.unlock();
+    }
+  }
+
+  /** Files that are flushed meanwhile may be left out, or it might never end. */
+  void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    compacting.lockInterruptibly();
+    try {
+      List<SortedFile> left = contents.current().files();
+      while (!left.isEmpty()) {
+        List<SortedFile> present = contents.current().files();
+        left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled, pace);
+        contents.letGoOfReplacedFiles();
+        awaitReadersAndReport();
+      }
+    } finally {
+      compacting.unlock();
+    }
+  }
+
+  /** Returns the files that a second merge would need to complete the plan, if there are any. */
+  private List<SortedFile> compactWhatFits(
+      CompactionPlan wanted, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    for (CompactionPlan plan = wanted; ; plan = plan.halved(contents.current().files())) {
+      try {
+        SortedFile output = compact(plan, cancelled, pace);
+        List<SortedFile> older =
+            wanted.inputs().subList(0, wanted.inputs().size() - plan.inputs().size());
+        return older.isEmpty() ? older : ReadView.plus(older, List.of(output));
+      } catch (MemoryMeter.TooLargeException _) {
+        // Fewer inputs need fewer blocks at once.
+      }
+    }
+  }
+
+  private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
+      throws InterruptedException {
+    // The inputs' checkpoints go with them, and the present one knows all that they did.
+    SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
+    ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
+    List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
+    unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));
+    // A row that is read in pieces may take minutes, and must not hold up further compactions.
+    if (!contents.keepsReplacedFiles()) {
+      awaitReadersAndReport();
+    }
+    return output;
+  }
+
+  private void awaitReadersAndReport() {
+    unreported.forEach(compaction -> compaction.unread().join());
+    reporting.lock();
+    try {
+      reportCompactions();
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  /** Those whose inputs nobody reads any more. Never waits. */
+  void reportCompactions() {
+    if (unreported.isEmpty() || !reporting.tryLock()) {
+      return;
+    }
+    try {
+      for (Unreported next = unreported.peek();
+          next != null && next.unread().isDone();
+          next = unreported.peek()) {
+        unreported.remove();
+        report(next.outputs(), next.inputs());
+      }
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  private void report(List<SortedFile> added, List<FileRef> removed) {
+    reporting.lock();
+    try {
+      host.filesChanged(
+          new FileChange(
+              added.stream().map(SortedFile::ref).toList(),
+              removed,
+              flushed.through(),
+              flushed.inheritance(),
+              files.takeAbandoned()));
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  Flushed flushed() {
+    return flushed;
+  }
+}

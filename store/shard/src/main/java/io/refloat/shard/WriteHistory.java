@@ -1,0 +1,100 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.dedup.DedupTable;
+import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard must know of its past besides its cells: the outcomes of changes, and the timestamps
+ * that it has picked. Not thread-safe.
+ */
+final class WriteHistory {
+  private final DedupTable retries;
+  private long pickedTimestamp = -1;
+
+  WriteHistory(long retryMemoryBytes) {
+    retries = new DedupTable(retryMemoryBytes);
+  }
+
+  /**
+   * Those of a shard's files whose checkpoints must be read. One that is later than another and
+   * covers its rows knows all that the other does, so usually there is just one, or two after a
+   * merge. That is not true of runs, each of which must be {@linkplain #absorb absorbed}.
+   */
+  static List<SortedFile> withLatestCheckpoints(List<SortedFile> files) {
+    List<SortedFile> needed = new ArrayList<>();
+    Comparator<SortedFile> latestFirst =
+        Comparator.comparing(SortedFile::checkpointAsOf).reversed();
+    for (SortedFile file : files.stream().sorted(latestFirst).toList()) {
+      if (needed.stream().noneMatch(other -> other.ref().range().covers(file.ref().range()))) {
+        needed.add(file);
+      }
+    }
+    return needed;
+  }
+
+  /** Adds what a checkpoint knows. Neither order nor overlap matters. */
+  void absorb(WriteHistorySnapshot checkpoint) {
+    retries.absorb(checkpoint.retryMemory());
+    pickedTimestamp = Math.max(pickedTimestamp, checkpoint.pickedTimestamp());
+  }
+
+  void add(EditHeader receipt) {
+    retries.remember(receipt.id(), receipt.outcome());
+    pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+  }
+
+  /**
+   * Like adding each, but far quicker: nearly every outcome is one that a later receipt of its
+   * client says will never be asked about.
+   */
+  void addAll(List<EditHeader> receipts) {
+    List<EditHeader> unfinished = new ArrayList<>();
+    for (int i = receipts.size() - 1; i >= 0; i--) {
+      EditHeader receipt = receipts.get(i);
+      pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+      if (!retries.noteIfFinished(receipt.id())) {
+        unfinished.add(receipt);
+      }
+    }
+    unfinished.reversed().forEach(this::add);
+  }
+
+  /** As {@link DedupTable#recall}. */
+  @Nullable Outcome recall(ChangeId id) {
+    return retries.recall(id);
+  }
+
+  long horizon() {
+    return retries.horizon();
+  }
+
+  /** The clock, unless that would not be above every timestamp picked before, by any owner. */
+  long nextTimestamp(long nowMicros) {
+    return Math.max(nowMicros, pickedTimestamp + 1);
+  }
+
+  void forgetOld(long nowMicros) {
+    retries.forgetOld(nowMicros / 1000);
+  }
+
+  WriteHistorySnapshot checkpoint(Sequence asOf) {
+    return new WriteHistorySnapshot(asOf, pickedTimestamp, retries.encode());
+  }
+
+  void shrinkTo(long bytes) {
+    retries.shrinkTo(bytes);
+  }
+
+  long heapBytes() {
+    return retries.heapBytes();
+  }
+}

@@ -1,0 +1,311 @@
+package io.refloat.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.edit.EditBuilder;
+import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.file.WriteHistorySnapshot;
+import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns changes into edits, one at a time. An edit goes into the memory table and the retry memory
+ * at once, before it is durable: the next change of its row builds on it without waiting for the
+ * log, while readers leave it out by its counter. This is safe because the log keeps their order,
+ * and because a shard whose log has failed is thrown away.
+ */
+final class WritePath {
+  /** A checkpoint that may still include edits in flight, and so is not yet fit to be stored. */
+  record PendingCheckpoint(WriteHistorySnapshot checkpoint, CompletableFuture<Outcome> lastEdit) {
+    WriteHistorySnapshot awaitDurable() throws InterruptedException {
+      InFlightEdits.awaitDurable(lastEdit);
+      return checkpoint;
+    }
+  }
+
+  /** Asked under the lock. */
+  private interface Source {
+    ReadSet premises(Schema schema, ClusterInstant now);
+  }
+
+  /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
+  private static final long MAX_STAMP_LEAD = 1L << 62;
+
+  /** Some tens of microseconds. */
+  private static final int SPINS = 2_000;
+
+  private final ShardHost host;
+  private final OpenSpec opening;
+  private final ReadPath contents;
+  private final InFlightEdits inFlight;
+  private final ReadSet.Reader reader;
+
+  // The lock guards the rest. What is volatile is also read without it.
+  private final Lock lock = new ReentrantLock();
+  private final RowLockTable claims = new RowLockTable(lock);
+  private final WriteHistory history;
+  private CompletableFuture<Outcome> lastEdit =
+      CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
+  private long frozenThrough;
+  private volatile long lastCounter;
+  private volatile long retryMemoryBytes;
+  private boolean stopped;
+
+  WritePath(
+      ShardHost host,
+      OpenSpec opening,
+      ReadPath contents,
+      InFlightEdits inFlight,
+      WriteHistory history) {
+    this.host = host;
+    this.opening = opening;
+    this.contents = contents;
+    this.inFlight = inFlight;
+    this.reader = new ReadSet.Reader(contents, this::lastCounter);
+    this.history = history;
+    this.retryMemoryBytes = history.heapBytes();
+  }
+
+  /**
+   * Nothing waits under the lock, and nothing takes long there. A change that needs storage or
+   * memory reads its row first without it, which pins the blocks and reserves the memory, and then
+   * again under it. If that is not enough, as when the row is very wide, it claims the row, and
+   * uses what it reads without the lock.
+   */
+  CompletableFuture<Outcome> write(Change change, ReadScope scope) {
+    Source underLock =
+        (schema, now) -> {
+          if (claims.isClaimed(change.row())) {
+            throw ReadScope.wouldWait();
+          }
+          return reader.read(change, schema, now, scope);
+        };
+    if (!scope.mayWait()) {
+      return writeUnderLock(change, underLock);
+    }
+    CompletableFuture<Outcome> outcome = tryToWrite(change, underLock, scope);
+    if (outcome == null && !claims.isClaimed(change.row())) {
+      scope.rehearse(() -> readWithoutLock(change, 0, scope));
+      scope.dropResult();
+      outcome = tryToWrite(change, underLock, scope);
+    }
+    return outcome != null
+        ? outcome
+        : claims.whileClaimed(change.row(), scope, () -> writeClaimed(change, scope));
+  }
+
+  /**
+   * Goes round again only if the table was altered, or the columns that it has read have expired.
+   */
+  private CompletableFuture<Outcome> writeClaimed(Change change, ReadScope scope) {
+    for (long lookAhead = 0; ; lookAhead = ReadSet.lookAheadAfter(lookAhead)) {
+      CompletableFuture<Outcome> outcome =
+          tryToWrite(change, readWithoutLock(change, lookAhead, scope), scope);
+      if (outcome != null) {
+        return outcome;
+      }
+      scope.letOthersRun();
+    }
+  }
+
+  private Source readWithoutLock(Change change, long lookAheadBytes, ReadScope scope) {
+    try {
+      ReadSet.Early read =
+          reader.readEarly(change, host.schema(), host.expiry(), lookAheadBytes, scope);
+      return (schema, now) -> {
+        ReadSet premises = read.at(schema, now);
+        if (premises == null) {
+          throw ReadScope.wouldWait();
+        }
+        return premises;
+      };
+    } catch (InvalidRequestException e) {
+      // It is told under the lock, where a retry gets its first outcome instead.
+      return (_, _) -> {
+        throw e;
+      };
+    }
+  }
+
+  /** Null, with nothing changed, if the premises cannot be had at once. */
+  private @Nullable CompletableFuture<Outcome> tryToWrite(
+      Change change, Source source, ReadScope scope) {
+    // It may have waited long, and a sender that has given up may have written something newer.
+    scope.checkDeadline();
+    scope.allowWaiting(false);
+    try {
+      CompletableFuture<Outcome> outcome = writeUnderLock(change, source);
+      scope.dropResult();
+      return outcome;
+    } catch (ReadScope.WouldWaitException _) {
+      scope.dropResult();
+      return null;
+    } finally {
+      scope.allowWaiting(true);
+    }
+  }
+
+  private CompletableFuture<Outcome> writeUnderLock(Change change, Source source) {
+    lockSoon();
+    try {
+      if (stopped || inFlight.isAbandoned()) {
+        return CompletableFuture.completedFuture(new Outcome.NotServing());
+      }
+      check(change);
+      Outcome known = history.recall(change.id());
+      if (known instanceof Outcome.Applied(List<Long> counters)
+          && counters.size() > change.mutations().size()) {
+        // Not a retry. A batch of such changes would get a reply far larger than was paid for.
+        throw new InvalidRequestException("the change has the number of a different change");
+      }
+      if (known instanceof Outcome.Decided) {
+        // The first attempt may be in flight. It is durable once the newest edit is.
+        return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);
+      }
+      return known != null ? CompletableFuture.completedFuture(known) : log(change, source);
+    } catch (InvalidRequestException e) {
+      return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * A change holds the lock for microseconds, and waking a thread takes tens of them. Batches that
+   * parked whenever they met at a busy shard would get through a few changes for each wake-up.
+   */
+  private void lockSoon() {
+    for (int spins = 0; spins < SPINS; spins++) {
+      if (lock.tryLock()) {
+        return;
+      }
+      Thread.onSpinWait();
+    }
+    lock.lock();
+  }
+
+  private void check(Change change) {
+    ChangeId id = change.id();
+    if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
+      throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
+    }
+    if (id.stamp() > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.horizon() + 1)) {
+      throw new InvalidRequestException("a change's stamp is impossibly far ahead");
+    }
+    if (!opening.range().contains(change.row())) {
+      throw new InvalidRequestException("the row lies outside the shard");
+    }
+  }
+
+  private CompletableFuture<Outcome> log(Change change, Source source) {
+    Schema schema = host.schema();
+    ClusterInstant now = host.expiry();
+    ReadSet premises = source.premises(schema, now);
+    long timestamp = history.nextTimestamp(host.stampMicros());
+    var draft =
+        new EditBuilder(
+            change,
+            schema,
+            premises.newest(),
+            premises.selected(),
+            premises.picked(),
+            now,
+            timestamp);
+    long counter = lastCounter + 1;
+    byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
+
+    contents.current().live().add(bytes);
+    history.add(new EditHeader(change.id(), draft.outcome(), timestamp));
+    retryMemoryBytes = history.heapBytes();
+    lastCounter = counter;
+    var edit = new Edit(inFlight, counter, bytes, draft.outcome());
+    lastEdit = edit.outcome();
+    inFlight.add(edit);
+    host.log(edit);
+    return edit.outcome().copy();
+  }
+
+  /**
+   * Freezes the live table, and returns the counter of the last edit that is not in the new one.
+   */
+  long freeze() {
+    lock.lock();
+    try {
+      if (lastCounter > frozenThrough) {
+        SkipListMemtable table = contents.current().live();
+        var frozen = new ImmutableMemtables.Frozen(table, frozenThrough, lastCounter, lastEdit);
+        var fresh = new SkipListMemtable(opening.epoch());
+        contents.replace(sources -> sources.withFrozen(frozen, fresh));
+        frozenThrough = lastCounter;
+      }
+      return frozenThrough;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Marks every edit so far as taken by a flush. The checkpoint covers exactly those. */
+  PendingCheckpoint takeForFlush() {
+    lock.lock();
+    try {
+      long through = freeze();
+      contents.replace(sources -> sources.withUnflushed(all -> all.withTakenThrough(through)));
+      return checkpoint();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  PendingCheckpoint checkpoint() {
+    lock.lock();
+    try {
+      var asOf = new Sequence(opening.epoch().value(), lastCounter);
+      history.forgetOld(host.now().micros());
+      WriteHistorySnapshot checkpoint = history.checkpoint(asOf);
+      retryMemoryBytes = history.heapBytes();
+      return new PendingCheckpoint(checkpoint, lastEdit);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void shrinkRetryMemory(long bytes) {
+    lock.lock();
+    try {
+      history.shrinkTo(bytes);
+      retryMemoryBytes = history.heapBytes();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Once this returns, {@link #lastCounter} is final. */
+  void stop() {
+    lock.lock();
+    try {
+      stopped = true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  long lastCounter() {
+    return lastCounter;
+  }
+
+  long retryMemoryBytes() {
+    return retryMemoryBytes;
+  }
+}

@@ -1,0 +1,351 @@
+package io.refloat.shard.cells;
+
+import io.refloat.shard.model.KeyRange;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A movable view of a put or a tombstone that lies in an array of bytes, which never change. It
+ * also serves as a key to seek to.
+ *
+ * <p>Cells sort by row, family id, qualifier, {@link CellType}, falling timestamp and falling
+ * {@link Sequence}. A tombstone has no timestamp: it hides the cells in its scope that have an
+ * earlier sequence. A family's tombstone has an empty qualifier, and a row's also has {@link
+ * #NO_FAMILY}.
+ */
+public final class StoredCell implements Comparable<StoredCell> {
+  public static final int NO_FAMILY = -1;
+  public static final int AFTER_FAMILIES = Integer.MAX_VALUE;
+
+  /** In the tag of a stored cell whose limits version is not 0, in every format. */
+  public static final int HAS_LIMITS_VERSION = 8;
+
+  /** In the tag of a put whose timestamp a server picked, in every format. */
+  public static final int PICKED = 64;
+
+  private static final byte[] NOTHING = {};
+
+  private byte[] bytes = NOTHING;
+  private int rowFrom;
+  private int rowTo;
+  private CellType kind = CellType.DELETE_ROW;
+  private int family = NO_FAMILY;
+  private int qualifierFrom;
+  private int qualifierTo;
+  private long timestamp = Long.MAX_VALUE;
+  private long epoch = Long.MAX_VALUE;
+  private long counter = Long.MAX_VALUE;
+  private int limitsVersion;
+  private boolean picked;
+  private int valueFrom;
+  private int valueTo;
+
+  /** If not null, the bytes in place of the value only say where it lies. */
+  private @Nullable ChunkedValues chunks;
+
+  private int chunkedBytes;
+
+  /** A key just before every cell of a row. */
+  public static StoredCell beforeRow(byte[] row) {
+    var key = new StoredCell();
+    key.readRow(new ByteReader(row), row.length);
+    return key;
+  }
+
+  /** A key just before every cell of a column of this row. */
+  public StoredCell beforeColumn(int family, byte[] qualifier) {
+    var joined = new ByteWriter(rowTo - rowFrom + qualifier.length);
+    joined.write(bytes, rowFrom, rowTo);
+    joined.write(qualifier, 0, qualifier.length);
+    ByteReader in = joined.reader();
+    var key = new StoredCell();
+    key.readRow(in, rowTo - rowFrom);
+    key.readColumn(CellType.DELETE_COLUMN, family, in, qualifier.length);
+    return key;
+  }
+
+  /** A key just before every cell of a family of this row. */
+  public StoredCell beforeFamily(int family) {
+    var key = new StoredCell();
+    key.bytes = bytes;
+    key.rowFrom = rowFrom;
+    key.rowTo = rowTo;
+    key.family = family;
+    return key;
+  }
+
+  /** A key just after everything that a tombstone of this kind would cover, were it here. */
+  public StoredCell afterScopeOf(CellType scope) {
+    return switch (scope) {
+      case DELETE_ROW -> beforeFamily(AFTER_FAMILIES);
+      case DELETE_FAMILY -> beforeFamily(family + 1);
+      case DELETE_COLUMN, PUT -> afterAllOf(CellType.PUT);
+    };
+  }
+
+  /** A key just after the cells of one kind in this column. */
+  public StoredCell afterAllOf(CellType kind) {
+    StoredCell key = copy();
+    key.kind = kind;
+    key.timestamp = -1;
+    return key;
+  }
+
+  /** A key just before this column's puts at or below a timestamp. */
+  public StoredCell beforeVersion(long timestamp) {
+    StoredCell key = afterAllOf(CellType.PUT);
+    key.setVersion(timestamp, Long.MAX_VALUE, Long.MAX_VALUE);
+    return key;
+  }
+
+  /** A short key that is not before this cell, and is before {@code next}. */
+  public StoredCell separatorBefore(StoredCell next) {
+    int same = Arrays.mismatch(bytes, rowFrom, rowTo, next.bytes, next.rowFrom, next.rowTo);
+    if (same < 0) {
+      return this;
+    }
+    // The start of the next row, up to its first difference, lies between the two if it is shorter.
+    boolean isShorter = same + 1 < next.rowTo - next.rowFrom;
+    StoredCell key = (isShorter ? next : this).afterScopeOf(CellType.DELETE_ROW);
+    key.rowTo = isShorter ? next.rowFrom + same + 1 : rowTo;
+    return key;
+  }
+
+  /** Whether this is a key just after everything in its row. */
+  public boolean isAfterRow() {
+    return family == AFTER_FAMILIES;
+  }
+
+  /** A view that stays here when this one moves on. */
+  public StoredCell copy() {
+    var copy = new StoredCell();
+    copy.moveTo(this);
+    return copy;
+  }
+
+  public void moveTo(StoredCell other) {
+    bytes = other.bytes;
+    rowFrom = other.rowFrom;
+    rowTo = other.rowTo;
+    kind = other.kind;
+    family = other.family;
+    qualifierFrom = other.qualifierFrom;
+    qualifierTo = other.qualifierTo;
+    setVersion(other.timestamp, other.epoch, other.counter);
+    limitsVersion = other.limitsVersion;
+    picked = other.picked;
+    valueFrom = other.valueFrom;
+    valueTo = other.valueTo;
+    chunks = other.chunks;
+    chunkedBytes = other.chunkedBytes;
+  }
+
+  /** Moves to a row key. The qualifier and the value must then be read from the same array. */
+  public void readRow(ByteReader in, int length) {
+    bytes = in.array();
+    rowFrom = in.skip(length);
+    rowTo = rowFrom + length;
+  }
+
+  public void readColumn(CellType kind, int family, ByteReader in, int qualifierLength) {
+    this.kind = kind;
+    this.family = family;
+    qualifierFrom = in.skip(qualifierLength);
+    qualifierTo = qualifierFrom + qualifierLength;
+  }
+
+  public void setVersion(long timestamp, long epoch, long counter) {
+    this.timestamp = timestamp;
+    this.epoch = epoch;
+    this.counter = counter;
+  }
+
+  /** Takes what {@code tag} says in every format, and the limits version if there is one. */
+  public void readLimitsVersion(int tag, ByteReader in) {
+    picked = (tag & PICKED) != 0;
+    limitsVersion = (tag & HAS_LIMITS_VERSION) == 0 ? 0 : in.readVarInt();
+  }
+
+  public void readValue(ByteReader in, int length) {
+    valueFrom = in.skip(length);
+    valueTo = valueFrom + length;
+    chunks = null;
+  }
+
+  /** What has been read as the value holds the places of so many bytes in {@code source}. */
+  public void setChunked(ChunkedValues source, int valueBytes) {
+    chunks = source;
+    chunkedBytes = valueBytes;
+  }
+
+  public CellType kind() {
+    return kind;
+  }
+
+  public int family() {
+    return family;
+  }
+
+  public long timestamp() {
+    return timestamp;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long counter() {
+    return counter;
+  }
+
+  /** Of a put: how often its family's limits had been raised when it was written. */
+  public int limitsVersion() {
+    return limitsVersion;
+  }
+
+  /** Of a put: whether a server picked its timestamp, rather than a client. */
+  public boolean isPicked() {
+    return picked;
+  }
+
+  public Sequence sequence() {
+    return new Sequence(epoch, counter);
+  }
+
+  /** The array that this cell lies in. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int rowFrom() {
+    return rowFrom;
+  }
+
+  public int rowTo() {
+    return rowTo;
+  }
+
+  /**
+   * Eight bytes of the row from {@code depth} on, padded with zeros: they sort as rows do, or tie.
+   */
+  public long rowBytesFrom(int depth) {
+    return ByteReader.head(bytes, rowFrom + depth, rowTo);
+  }
+
+  public byte[] copyRow() {
+    return Arrays.copyOfRange(bytes, rowFrom, rowTo);
+  }
+
+  public byte[] copyQualifier() {
+    return Arrays.copyOfRange(bytes, qualifierFrom, qualifierTo);
+  }
+
+  /** May have to fetch it. */
+  public byte[] copyValue() {
+    if (chunks == null) {
+      return Arrays.copyOfRange(bytes, valueFrom, valueTo);
+    }
+    var value = new ByteWriter(chunkedBytes);
+    forEachPartOfValue(
+        part -> value.write(part.array(), part.position(), part.position() + part.remaining()));
+    return value.array();
+  }
+
+  /** May have to fetch them. */
+  public void forEachPartOfValue(Consumer<ByteReader> action) {
+    if (chunks == null) {
+      action.accept(value());
+    } else {
+      chunks.read(value(), chunkedBytes, action);
+    }
+  }
+
+  public boolean isChunked() {
+    return chunks != null;
+  }
+
+  /** Of a cell that is chunked, this is only the places of the chunks. */
+  public ByteReader value() {
+    return new ByteReader(bytes, valueFrom, valueTo);
+  }
+
+  public int valueBytes() {
+    return chunks == null ? valueTo - valueFrom : chunkedBytes;
+  }
+
+  /** Of its qualifier and its value. */
+  public int columnBytes() {
+    return qualifierTo - qualifierFrom + valueBytes();
+  }
+
+  /** Writes the qualifier's length and then its bytes. */
+  public void writeQualifier(ByteWriter out) {
+    out.writeSized(bytes, qualifierFrom, qualifierTo);
+  }
+
+  public boolean isBeforeEndOf(KeyRange range) {
+    return range.endsAfter(bytes, rowFrom, rowTo);
+  }
+
+  public boolean hasRowOf(StoredCell other) {
+    return sharesRowWith(other)
+        || Arrays.equals(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  /** A block and an edit each hold a row's key once, so most comparisons end here. */
+  private boolean sharesRowWith(StoredCell other) {
+    return rowFrom == other.rowFrom && rowTo == other.rowTo && sharesArrayWith(other);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean sharesArrayWith(StoredCell other) {
+    return bytes == other.bytes;
+  }
+
+  public boolean hasQualifierOf(StoredCell other) {
+    return compareQualifiers(other) == 0;
+  }
+
+  public int compareRows(StoredCell other) {
+    return sharesRowWith(other)
+        ? 0
+        : Arrays.compareUnsigned(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  @Override
+  public int compareTo(StoredCell other) {
+    int order = compareRows(other);
+    return order != 0 ? order : compareWithinRow(other);
+  }
+
+  public int compareWithinRow(StoredCell other) {
+    if (family != other.family) {
+      return Integer.compare(family, other.family);
+    }
+    int order = compareQualifiers(other);
+    if (order != 0) {
+      return order;
+    }
+    if (kind != other.kind) {
+      return kind.compareTo(other.kind);
+    }
+    if (timestamp != other.timestamp) {
+      return Long.compare(other.timestamp, timestamp);
+    }
+    if (epoch != other.epoch) {
+      return Long.compare(other.epoch, epoch);
+    }
+    return Long.compare(other.counter, counter);
+  }
+
+  private int compareQualifiers(StoredCell other) {
+    if (qualifierFrom == other.qualifierFrom
+        && qualifierTo == other.qualifierTo
+        && sharesArrayWith(other)) {
+      return 0;
+    }
+    return Arrays.compareUnsigned(
+        bytes, qualifierFrom, qualifierTo, other.bytes, other.qualifierFrom, other.qualifierTo);
+  }
+}

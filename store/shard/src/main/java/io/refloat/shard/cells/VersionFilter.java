@@ -1,0 +1,102 @@
+package io.refloat.shard.cells;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.FormerLimits;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Applies a family's limits to the puts of one column that no tombstone hides, shown in their
+ * stored order. Reads and rewrites both ask this, so a read cannot tell whether a rewrite has run.
+ *
+ * <p>A version that a limit has once hidden is gone for good, even if it is still in a file when
+ * the limit is raised. So the family's life is taken as a row of <em>periods</em>, one for each of
+ * its former limits and one for the present. A put must get through the period in which it was
+ * written and every later one. In each, it is compared only with the versions that were there too.
+ */
+public final class VersionFilter {
+  private final FamilySpec family;
+  private final List<FormerLimits> former;
+  private final long oldestKept;
+
+  /** For each period, how many versions with higher timestamps it ended with. */
+  private final int[] ahead;
+
+  private long lastTimestamp;
+  private int lastPeriod;
+
+  /** The present limit on age is applied as at {@code now}. */
+  public VersionFilter(FamilySpec family, ClusterInstant now) {
+    this.family = family;
+    former = family.former();
+    oldestKept = family.oldestKept(now);
+    ahead = new int[former.size() + 1];
+    beginColumn();
+  }
+
+  public void beginColumn() {
+    Arrays.fill(ahead, 0);
+    lastTimestamp = -1;
+  }
+
+  /** Whether no further put of the column can be visible. */
+  public boolean isExhausted() {
+    return isFull(former.size());
+  }
+
+  /** Whether a read returns the put. The caller must be showing all of the column's puts. */
+  public boolean isVisible(StoredCell put) {
+    int replacedIn = enter(put);
+    for (int period = lastPeriod; period < replacedIn; period++) {
+      if (isFull(period) || hasExpired(put, period)) {
+        return false;
+      }
+      ahead[period]++;
+    }
+    return replacedIn == ahead.length;
+  }
+
+  /**
+   * Whether a rewrite must keep the put, if the column has other puts that the caller does not see.
+   * A put that was replaced in a later period is kept: it may be all that hides one of those.
+   *
+   * @param counted false if the puts shown may never have been there together
+   */
+  public boolean mayMatter(StoredCell put, boolean counted) {
+    if (enter(put) == lastPeriod) {
+      return false;
+    }
+    for (int period = lastPeriod; period < ahead.length; period++) {
+      if (isFull(period) || hasExpired(put, period)) {
+        return false;
+      }
+    }
+    // An unseen put may have ended this one with its own period, so it counts in no later one.
+    if (counted) {
+      ahead[lastPeriod]++;
+    }
+    return true;
+  }
+
+  /** Returns the period in which the put was replaced, or one past the last if it never was. */
+  private int enter(StoredCell put) {
+    int replacedIn = put.timestamp() == lastTimestamp ? lastPeriod : ahead.length;
+    lastTimestamp = put.timestamp();
+    lastPeriod = former.size();
+    while (lastPeriod > 0 && put.limitsVersion() <= former.get(lastPeriod - 1).version()) {
+      lastPeriod--;
+    }
+    return replacedIn;
+  }
+
+  private boolean isFull(int period) {
+    int limit = period < former.size() ? former.get(period).maxVersions() : family.maxVersions();
+    return ahead[period] >= Integer.toUnsignedLong(limit);
+  }
+
+  private boolean hasExpired(StoredCell put, int period) {
+    return put.timestamp()
+        < (period < former.size() ? former.get(period).oldestKeptMicros() : oldestKept);
+  }
+}

@@ -1,0 +1,252 @@
+package io.refloat.shard.edit;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.Schema;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what a change does to its row. The cells of one edit share a sequence, and a tombstone
+ * hides only earlier ones, so the order of a change's mutations is settled here: a delete takes out
+ * the puts before it, and an increment becomes a put.
+ */
+public final class EditBuilder {
+  private final Change change;
+  private final Schema schema;
+  private final ClusterInstant now;
+  private final long pickedTimestamp;
+  private final NavigableSet<NewCell> cells = new TreeSet<>(NewCell.ORDER);
+
+  /** The newest stored version of the columns that the change reads, until it deletes them. */
+  private final NavigableSet<NewCell> stored = new TreeSet<>(NewCell.ORDER);
+
+  /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
+  private final NavigableSet<NewCell> pickedBefore = new TreeSet<>(NewCell.ORDER);
+
+  /** Those, and the change's own, as the mutations so far have left them. */
+  private final NavigableSet<NewCell> picked = new TreeSet<>(NewCell.ORDER);
+
+  private final List<Long> counters = new ArrayList<>();
+  private final Outcome.Decided outcome;
+
+  /** For a change with no condition on cells, and no put in place. */
+  public EditBuilder(
+      Change change,
+      Schema schema,
+      List<ResultCell> newest,
+      ClusterInstant now,
+      long pickedTimestamp) {
+    this(change, schema, newest, List.of(), List.of(), now, pickedTimestamp);
+  }
+
+  /**
+   * Evaluates a change, or throws an {@link InvalidRequestException}.
+   *
+   * @param newest the newest version of each of {@link #columnsRead} that has one
+   * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
+   * @param pickedVersions that a server stamped, in the milliseconds of the puts in place
+   * @param pickedTimestamp for the puts that have none
+   */
+  public EditBuilder(
+      Change change,
+      Schema schema,
+      List<ResultCell> newest,
+      List<ResultCell> selected,
+      List<ResultCell> pickedVersions,
+      ClusterInstant now,
+      long pickedTimestamp) {
+    this.change = change;
+    this.schema = schema;
+    this.now = now;
+    this.pickedTimestamp = pickedTimestamp;
+    for (ResultCell cell : newest) {
+      stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
+    }
+    for (ResultCell cell : pickedVersions) {
+      pickedBefore.add(version(cell.column(), cell.timestampMicros(), true, cell.value()));
+    }
+    picked.addAll(pickedBefore);
+    outcome = decide(selected);
+    if (!(outcome instanceof Outcome.Applied)) {
+      cells.clear();
+    }
+  }
+
+  /** The columns on whose stored values a change depends. */
+  public static List<Column> columnsRead(Change change) {
+    List<Column> columns = new ArrayList<>();
+    if (change.condition() instanceof Condition.OnValue condition) {
+      columns.add(condition.column());
+    }
+    for (Mutation mutation : change.mutations()) {
+      if (mutation instanceof Mutation.Increment increment) {
+        columns.add(increment.column());
+      } else if (mutation instanceof Mutation.PutNewest put) {
+        columns.add(put.column());
+      } else if (mutation instanceof Mutation.ReadTimestamp read) {
+        columns.add(read.column());
+      }
+    }
+    return columns;
+  }
+
+  public Outcome.Decided outcome() {
+    return outcome;
+  }
+
+  /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
+  public byte[] encode(Sequence sequence) {
+    var receipt = new EditHeader(change.id(), outcome, pickedTimestamp);
+    return EditFormat.encode(change.row(), sequence, receipt, cells);
+  }
+
+  // The mutations are gone through even if the condition fails, so that a bad one is always
+  // refused.
+  private Outcome.Decided decide(List<ResultCell> selected) {
+    boolean met = change.condition() == null || isMet(change.condition(), selected);
+    boolean allCounters = true;
+    for (Mutation mutation : change.mutations()) {
+      switch (mutation) {
+        case Mutation.Put put -> put(put);
+        case Mutation.PutInPlace put -> putInPlace(put);
+        case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
+            replace(version(column, timestamp, true, value));
+        case Mutation.Increment increment -> allCounters &= increment(increment);
+        case Mutation.PutNewest(Column column, byte[] value) ->
+            replace(version(column, timestampAbove(newest(column)), true, value));
+        case Mutation.ReadTimestamp(Column column) -> {
+          NewCell newest = newest(column);
+          counters.add(newest == null ? -1 : newest.timestamp());
+        }
+        case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
+        case Mutation.DeleteFamily(String name) ->
+            delete(NewCell.deleteFamily(schema.named(name).id()));
+        case Mutation.DeleteRow _ -> delete(NewCell.DELETE_ROW);
+      }
+    }
+    if (!met) {
+      return new Outcome.ConditionNotMet();
+    }
+    return allCounters ? new Outcome.Applied(List.copyOf(counters)) : new Outcome.NotACounter();
+  }
+
+  private boolean isMet(Condition condition, List<ResultCell> selected) {
+    return switch (condition) {
+      case Condition.OnCells onCells -> onCells.test().test(selected);
+      case Condition.OnValue onValue -> {
+        NewCell newest = newest(onValue.column());
+        yield Arrays.equals(onValue.value(), newest == null ? null : newest.value());
+      }
+    };
+  }
+
+  private void put(Mutation.Put put) {
+    long timestamp = put.timestampMicros().orElse(pickedTimestamp);
+    replace(version(put.column(), timestamp, put.timestampMicros().isEmpty(), put.value()));
+  }
+
+  /** A version that is deleted and put back by one change stays one that a server stamped. */
+  private void putInPlace(Mutation.PutInPlace put) {
+    NewCell exact = version(put.column(), put.timestampMicros(), false, put.value());
+    long highest = exact.timestamp() == put.firstOfMilli() ? put.lastOfMilli() : exact.timestamp();
+    NewCell old = picked.ceiling(version(put.column(), highest, true, put.value()));
+    if (old != null && NewCell.ORDER.compare(old, exact) <= 0) {
+      replace(version(put.column(), old.timestamp(), true, put.value()));
+    } else {
+      replace(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
+    }
+  }
+
+  /** Returns false if the column holds something other than a counter. */
+  private boolean increment(Mutation.Increment increment) {
+    long sum = increment.amount();
+    NewCell newest = newest(increment.column());
+    if (newest != null) {
+      if (newest.value().length != Long.BYTES) {
+        return false;
+      }
+      sum += ByteBuffer.wrap(newest.value()).getLong();
+    }
+    counters.add(sum);
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(sum).array();
+    replace(version(increment.column(), timestampAbove(newest), true, value));
+    return true;
+  }
+
+  /** A client may have chosen a timestamp in the future. */
+  private long timestampAbove(@Nullable NewCell newest) {
+    return newest == null || newest.timestamp() <= pickedTimestamp
+        ? pickedTimestamp
+        : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
+  }
+
+  private void delete(NewCell tombstone) {
+    for (NavigableSet<NewCell> set : List.of(cells, stored, picked)) {
+      Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
+      while (following.hasNext() && tombstone.covers(following.next())) {
+        following.remove();
+      }
+    }
+    cells.add(tombstone);
+  }
+
+  private void replace(NewCell cell) {
+    cells.remove(cell);
+    cells.add(cell);
+    if (cell.picked()) {
+      picked.add(cell);
+    } else {
+      picked.remove(cell);
+    }
+  }
+
+  /** The column's newest version, as the mutations so far have left it. */
+  private @Nullable NewCell newest(Column column) {
+    NewCell beforeVersions = tombstone(column);
+    long lowest = schema.named(column.family()).oldestKept(now);
+    NewCell newest = null;
+    for (NavigableSet<NewCell> set : List.of(stored, cells)) {
+      NewCell first = set.higher(beforeVersions);
+      if (first != null && beforeVersions.covers(first) && first.timestamp() >= lowest) {
+        newest = first;
+        lowest = first.timestamp();
+      }
+    }
+    return newest;
+  }
+
+  private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {
+    if (timestamp < 0) {
+      throw new InvalidRequestException("a timestamp cannot be negative");
+    }
+    FamilySpec family = schema.named(column.family());
+    return new NewCell(
+        CellType.PUT,
+        family.id(),
+        column.qualifier(),
+        timestamp,
+        isPicked,
+        family.limitsVersion(),
+        value);
+  }
+
+  private NewCell tombstone(Column column) {
+    return NewCell.deleteColumn(schema.named(column.family()).id(), column.qualifier());
+  }
+}

@@ -1,0 +1,122 @@
+package io.refloat.shard.edit;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.KeyRange;
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Walks edits that lie back to back, checking each one's checksum. This is all that splitting a log
+ * by shard needs to know of them.
+ */
+public final class EditScanner {
+  private final ByteReader edits;
+
+  // Used again for each edit: only the optimising compiler would see that they need no memory.
+  private final ByteReader body;
+  private final CRC32C crc = new CRC32C();
+
+  private int start;
+  private int bodyFrom;
+  private int rowFrom;
+  private int rowTo;
+  private int receiptFrom;
+  private long epoch;
+  private long counter;
+
+  /** Walks the remaining bytes of an array-backed buffer, whose position it leaves alone. */
+  public EditScanner(ByteBuffer edits) {
+    this.edits = ByteReader.of(edits);
+    this.body = ByteReader.of(edits);
+  }
+
+  /** The length of as many of the first edits as fit in {@code bytes}, and of one at least. */
+  public static int wholeEditsWithin(ByteBuffer edits, long bytes) {
+    if (edits.remaining() <= bytes) {
+      return edits.remaining();
+    }
+    ByteReader in = ByteReader.of(edits);
+    int length = 0;
+    while (true) {
+      int size = in.readVarInt();
+      in.readInt(); // the checksum
+      in.skip(size);
+      int withNext = edits.remaining() - in.remaining();
+      if (withNext > bytes) {
+        return length == 0 ? withNext : length;
+      }
+      length = withNext;
+    }
+  }
+
+  /** Moves to the next edit, if there is one. A damaged one is a {@link CorruptDataException}. */
+  public boolean next() {
+    if (edits.remaining() == 0) {
+      return false;
+    }
+    start = edits.position();
+    int size = edits.readVarInt();
+    int checksum = edits.readInt();
+    bodyFrom = edits.skip(size);
+    crc.reset();
+    crc.update(array(), bodyFrom, size);
+    if ((int) crc.getValue() != checksum) {
+      throw new CorruptDataException("an edit fails its checksum");
+    }
+    body.moveTo(bodyFrom, bodyFrom + size);
+    int format = body.readByte();
+    if (format != EditFormat.FORMAT) {
+      throw new CorruptDataException("an edit has the unknown format " + format);
+    }
+    rowFrom = body.skip(body.readVarInt());
+    rowTo = body.position();
+    epoch = body.readVarLong();
+    counter = body.readVarLong();
+    receiptFrom = body.position();
+    return true;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long counter() {
+    return counter;
+  }
+
+  /** The edit is the {@link #length} bytes from {@link #offset} in this array. */
+  public byte[] array() {
+    return edits.array();
+  }
+
+  public int offset() {
+    return start;
+  }
+
+  public int length() {
+    return edits.position() - start;
+  }
+
+  /** The first eight bytes of the row. Unsigned, they sort as rows do, or tie. */
+  public long rowHead() {
+    return ByteReader.head(array(), rowFrom, rowTo);
+  }
+
+  public boolean isIn(KeyRange range) {
+    return range.contains(array(), rowFrom, rowTo);
+  }
+
+  /** Gives the position in {@link #array} of each of the edit's cells, and returns the rest. */
+  public EditHeader read(IntConsumer cells) {
+    body.moveTo(receiptFrom, edits.position());
+    EditHeader receipt = EditFormat.readReceipt(body);
+    while (body.remaining() > 0) {
+      int position = body.position();
+      EditFormat.skipCell(body, bodyFrom);
+      cells.accept(position);
+    }
+    return receipt;
+  }
+}

@@ -1,0 +1,45 @@
+package io.refloat.shard.edit;
+
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.StoredCell;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** A put or a tombstone of an edit that is being drafted, ordered as stored cells of a row are. */
+record NewCell(
+    CellType kind,
+    int family,
+    byte[] qualifier,
+    long timestamp,
+    boolean picked,
+    int limitsVersion,
+    byte[] value) {
+  static final Comparator<NewCell> ORDER =
+      Comparator.comparingInt(NewCell::family)
+          .thenComparing(NewCell::qualifier, Arrays::compareUnsigned)
+          .thenComparing(NewCell::kind)
+          .thenComparingLong(cell -> -cell.timestamp);
+
+  private static final byte[] NOTHING = {};
+
+  static final NewCell DELETE_ROW =
+      new NewCell(CellType.DELETE_ROW, StoredCell.NO_FAMILY, NOTHING, 0, false, 0, NOTHING);
+
+  static NewCell deleteFamily(int family) {
+    return new NewCell(CellType.DELETE_FAMILY, family, NOTHING, 0, false, 0, NOTHING);
+  }
+
+  static NewCell deleteColumn(int family, byte[] qualifier) {
+    return new NewCell(CellType.DELETE_COLUMN, family, qualifier, 0, false, 0, NOTHING);
+  }
+
+  /** Whether {@code other} lies in this tombstone's scope. */
+  boolean covers(NewCell other) {
+    return switch (kind) {
+      case DELETE_ROW -> true;
+      case DELETE_FAMILY -> family == other.family;
+      case DELETE_COLUMN, PUT ->
+          family == other.family && Arrays.equals(qualifier, other.qualifier);
+    };
+  }
+}

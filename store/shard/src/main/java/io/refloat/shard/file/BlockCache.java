@@ -1,0 +1,138 @@
+package io.refloat.shard.file;
+
+import io.refloat.environment.Environment;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Uncompressed blocks of sorted files, indexes and filters included. One serves a whole server. */
+public final class BlockCache {
+  /** So often a prefetched block counts as read, or a full cache would turn it away. */
+  private static final int READS_OF_A_HOT_BLOCK = 3;
+
+  /**
+   * {@code storedBytes} is only remembered, for {@link #hottest}, and is 0 where it is not known.
+   */
+  private record Key(StoragePath file, long offset, int storedBytes) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && offset == key.offset && file.equals(key.file);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * file.hashCode() + Long.hashCode(offset);
+    }
+  }
+
+  private final CacheStore<Key> blocks;
+  private final Map<Key, CompletableFuture<byte @Nullable []>> loading = new ConcurrentHashMap<>();
+  private volatile boolean wasRead;
+
+  public BlockCache(long capacityBytes) {
+    blocks = new TinyLfuStore<>(capacityBytes);
+  }
+
+  public BlockCache(long capacityBytes, Environment environment) {
+    blocks =
+        environment.repeatsFromSeed()
+            ? new LruStore<>(capacityBytes)
+            : new TinyLfuStore<>(capacityBytes);
+  }
+
+  /** What the blocks that are here take. */
+  public long bytes() {
+    return blocks.bytes();
+  }
+
+  /** Evicts on the calling thread. A small change is not worth that, and is ignored. */
+  public void resize(long capacityBytes) {
+    if (Math.abs(capacityBytes - blocks.capacity()) > capacityBytes / 32) {
+      blocks.resize(capacityBytes);
+    }
+  }
+
+  /** Whether anything has been looked for since the last call. */
+  public boolean takeWasRead() {
+    boolean result = wasRead;
+    wasRead = false;
+    return result;
+  }
+
+  /** Up to so many of the blocks that are the least likely to be evicted. */
+  public HotBlocks hottest(int count) {
+    var byFile = new HashMap<StoragePath, List<BlockHandle>>();
+    for (Key key : blocks.hottest(count)) {
+      if (key.storedBytes > 0) {
+        byFile
+            .computeIfAbsent(key.file, _ -> new ArrayList<>())
+            .add(new BlockHandle(key.offset, key.storedBytes));
+      }
+    }
+    return new HotBlocks(byFile);
+  }
+
+  void markHot(StoragePath file, long offset) {
+    for (int read = 0; read < READS_OF_A_HOT_BLOCK; read++) {
+      var _ = getIfPresent(file, offset);
+    }
+  }
+
+  /**
+   * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
+   * who miss it at the same time share one read: a shard that has just opened meets its clients'
+   * whole backlog with nothing cached.
+   */
+  byte @Nullable [] get(StoragePath file, BlockHandle extent, Supplier<byte @Nullable []> load) {
+    return get(new Key(file, extent.offset(), extent.length()), load);
+  }
+
+  /** The same for bytes that are no block. */
+  byte @Nullable [] get(StoragePath file, long offset, Supplier<byte @Nullable []> load) {
+    return get(new Key(file, offset, 0), load);
+  }
+
+  private byte @Nullable [] get(Key key, Supplier<byte @Nullable []> load) {
+    var ours = new CompletableFuture<byte @Nullable []>();
+    CompletableFuture<byte @Nullable []> theirs = loading.putIfAbsent(key, ours);
+    if (theirs != null) {
+      // If that read fails we make our own, since its failure may be only its caller's.
+      byte[] shared = theirs.join();
+      return shared != null ? shared : loadUnlessPresent(key, load);
+    }
+    byte[] block = null;
+    try {
+      block = loadUnlessPresent(key, load);
+      return block;
+    } finally {
+      loading.remove(key);
+      ours.complete(block);
+    }
+  }
+
+  byte @Nullable [] getIfPresent(StoragePath file, long offset) {
+    if (!wasRead) {
+      wasRead = true;
+    }
+    return blocks.get(new Key(file, offset, 0));
+  }
+
+  void put(StoragePath file, BlockHandle extent, byte[] block) {
+    blocks.put(new Key(file, extent.offset(), extent.length()), block);
+  }
+
+  // Looking and adding are apart so that storage is never read under one of the cache's locks.
+  private byte @Nullable [] loadUnlessPresent(Key key, Supplier<byte @Nullable []> load) {
+    byte[] block = blocks.get(key);
+    if (block == null && (block = load.get()) != null) {
+      blocks.put(key, block);
+    }
+    return block;
+  }
+}

@@ -1,0 +1,114 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.ChunkedValues;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Goes forward through a block that {@link BlockBuilder} made. */
+final class BlockCursor {
+  /** Above what any client may write. */
+  private static final int LARGEST_VALUE_BYTES = 32 << 20;
+
+  private final byte[] block;
+  private final @Nullable ChunkedValues values;
+  private final int marks;
+  private final int cellsEnd;
+  private final StoredCell cell = new StoredCell();
+  private int nextPosition;
+
+  BlockCursor(byte[] block) {
+    this(block, null);
+  }
+
+  /** A block that may have chunked cells. */
+  BlockCursor(byte[] block, @Nullable ChunkedValues values) {
+    this.values = values;
+    this.block = block;
+    marks = intAt(block.length - Integer.BYTES);
+    if (marks < 0 || marks >= block.length / Integer.BYTES) {
+      throw new CorruptDataException("a block has no room for its " + marks + " marks");
+    }
+    cellsEnd = block.length - (marks + 1) * Integer.BYTES;
+  }
+
+  /** The cell that the last move returned. */
+  StoredCell current() {
+    return cell;
+  }
+
+  /** Moves to the first cell not before {@code key}, which lies after the current cell. */
+  @Nullable StoredCell seek(StoredCell key) {
+    int start = nextPosition;
+    int low = 0;
+    int high = marks;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int position = intAt(cellsEnd + middle * Integer.BYTES);
+      if (position <= start || readAt(position).compareTo(key) < 0) {
+        start = Math.max(start, position);
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    nextPosition = start;
+    StoredCell found = next();
+    while (found != null && found.compareTo(key) < 0) {
+      found = next();
+    }
+    return found;
+  }
+
+  @Nullable StoredCell next() {
+    return nextPosition < cellsEnd ? readAt(nextPosition) : null;
+  }
+
+  private StoredCell readAt(int position) {
+    var in = new ByteReader(block, position, cellsEnd);
+    int tag = in.readByte();
+    if ((tag & BlockBuilder.NEW_ROW) != 0) {
+      cell.readRow(in, in.readVarInt());
+    } else {
+      var row = new ByteReader(block, in.readVarInt(), cellsEnd);
+      cell.readRow(row, row.readVarInt());
+    }
+    if ((tag & BlockBuilder.AFTER_ROW) != 0) {
+      cell.readColumn(CellType.DELETE_ROW, StoredCell.AFTER_FAMILIES, in, 0);
+      cell.setVersion(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    } else {
+      cell.readColumn(CellType.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
+      cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
+    }
+    cell.readLimitsVersion(tag, in);
+    if ((tag & BlockBuilder.CHUNKED) != 0) {
+      readChunked(in);
+    } else {
+      cell.readValue(in, in.readVarInt());
+    }
+    nextPosition = in.position();
+    return cell;
+  }
+
+  private void readChunked(ByteReader in) {
+    int bytes = in.readVarInt();
+    if (values == null || bytes > LARGEST_VALUE_BYTES) {
+      throw new CorruptDataException("a cell has chunks that it cannot have");
+    }
+    cell.readValue(in, in.readVarInt());
+    // Each chunk takes at least a byte of the places.
+    if (bytes / BlockReader.ORDINARY_BYTES > cell.valueBytes()) {
+      throw new CorruptDataException("a value has too few chunks");
+    }
+    cell.setChunked(values, bytes);
+  }
+
+  private int intAt(int position) {
+    if (position < 0) {
+      throw new CorruptDataException("a block is cut short");
+    }
+    return new ByteReader(block, position, block.length).readInt();
+  }
+}

@@ -1,0 +1,143 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.storage.FileRemains;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+import net.jpountz.lz4.LZ4Exception;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells what begins at any offset of a stretch of a damaged file, with no help from an index. A
+ * block does not say how long it is as stored, but its LZ4 sequences can be followed to their end.
+ */
+final class BlockSearch {
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  /** Above what any writer makes. */
+  private static final int LARGEST_BLOCK_BYTES = 64 << 20;
+
+  private static final int SHORTEST_MATCH = 4;
+  private static final int LENGTH_GOES_ON = 15;
+
+  sealed interface Found {}
+
+  record Block(BlockHandle extent, byte[] bytes) implements Found {}
+
+  record End(Footer footer) implements Found {}
+
+  enum Nothing implements Found {
+    /** It may be a block or a footer, of which the rest is lost. */
+    CUT_SHORT,
+    OTHER_BYTES
+  }
+
+  private final FileRemains remains;
+  private final LongConsumer onRead;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowStart;
+  private long position;
+
+  /** {@code onRead} is told the size of each read, and may throw. */
+  BlockSearch(FileRemains remains, LongConsumer onRead) {
+    this.remains = remains;
+    this.onRead = onRead;
+  }
+
+  Found at(long offset) {
+    Footer footer = footerAt(offset);
+    if (footer != null) {
+      return new End(footer);
+    }
+    Found found = blockAt(offset);
+    boolean nearGap = remains.end() - offset < Footer.BYTES;
+    return nearGap && found instanceof Nothing ? Nothing.CUT_SHORT : found;
+  }
+
+  private @Nullable Footer footerAt(long offset) {
+    if (remains.end() - offset < Footer.BYTES) {
+      return null;
+    }
+    ByteBuffer stored = read(offset, Footer.BYTES);
+    try {
+      return Footer.isMarked(stored) ? Footer.decode(ByteReader.of(stored)) : null;
+    } catch (CorruptDataException _) {
+      return null;
+    }
+  }
+
+  private Found blockAt(long offset) {
+    if (remains.end() - offset <= BlockCodec.HEADER_BYTES) {
+      return Nothing.CUT_SHORT;
+    }
+    int bytes = read(offset + Integer.BYTES, Integer.BYTES).getInt();
+    position = offset + BlockCodec.HEADER_BYTES;
+    if (bytes < 0 || bytes > LARGEST_BLOCK_BYTES) {
+      return Nothing.OTHER_BYTES;
+    }
+    boolean fits = followSequences(bytes);
+    if (!fits || position > remains.end()) {
+      return position > remains.end() ? Nothing.CUT_SHORT : Nothing.OTHER_BYTES;
+    }
+    var extent = new BlockHandle(offset, Math.toIntExact(position - offset));
+    try {
+      return new Block(extent, BlockCodec.unpack(ByteReader.of(read(offset, extent.length()))));
+    } catch (CorruptDataException | LZ4Exception _) {
+      return Nothing.OTHER_BYTES;
+    }
+  }
+
+  /** Whether they make exactly so many bytes. Each has some literals, and then a match. */
+  private boolean followSequences(int bytes) {
+    long made = 0;
+    while (made <= bytes && position <= remains.end()) {
+      int token = nextByte();
+      long literals = length(token >>> 4);
+      made += literals;
+      position += made <= bytes ? literals : 0;
+      if (made >= bytes) {
+        return made == bytes;
+      }
+      int distance = nextByte() | nextByte() << Byte.SIZE;
+      if (distance == 0 || distance > made) {
+        return false;
+      }
+      made += SHORTEST_MATCH + length(token & LENGTH_GOES_ON);
+    }
+    return false;
+  }
+
+  private long length(int first) {
+    long length = first;
+    for (int more = first == LENGTH_GOES_ON ? 0xff : 0; more == 0xff; length += more) {
+      more = nextByte();
+    }
+    return length;
+  }
+
+  private int nextByte() {
+    long offset = position++;
+    if (offset >= remains.end()) {
+      return 0;
+    }
+    hold(offset, 1);
+    return window.get((int) (offset - windowStart)) & 0xff;
+  }
+
+  private ByteBuffer read(long offset, int count) {
+    hold(offset, count);
+    return window.slice((int) (offset - windowStart), count);
+  }
+
+  private void hold(long offset, int count) {
+    if (offset < windowStart || offset + count > windowStart + window.limit()) {
+      // A search steps back after each wrong guess.
+      long start = Math.max(remains.start(), offset - WINDOW_BYTES / 4);
+      int bytes = (int) (Math.min(remains.end(), offset + Math.max(count, WINDOW_BYTES)) - start);
+      window = remains.file().read(start, bytes).slice();
+      windowStart = start;
+      onRead.accept(bytes);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.ChunkedValues;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through the cells of a file that lie in its reference's range. */
+final class FileCursor implements CellCursor {
+  private static final byte[] EMPTY_BLOCK = new BlockBuilder().finish();
+
+  private final SortedFile file;
+  private final Function<BlockHandle, byte[]> indexes;
+  private final Function<BlockHandle, byte[]> blocks;
+  private final ChunkedValues values;
+  private @Nullable StoredCell end;
+
+  /** From the root down, the entries that lead to {@link #cells}. */
+  private final List<BlockCursor> path = new ArrayList<>(3);
+
+  private BlockCursor cells = new BlockCursor(EMPTY_BLOCK);
+
+  FileCursor(
+      SortedFile file,
+      Function<BlockHandle, byte[]> indexes,
+      Function<BlockHandle, byte[]> blocks,
+      ChunkedValues values) {
+    this.file = file;
+    this.indexes = indexes;
+    this.blocks = blocks;
+    this.values = values;
+  }
+
+  /** It then fetches no block that lies wholly after that row, and may end early instead. */
+  FileCursor onlyFor(StoredCell beforeRow) {
+    end = beforeRow.afterScopeOf(CellType.DELETE_ROW);
+    return this;
+  }
+
+  @Override
+  public @Nullable StoredCell seek(StoredCell wanted) {
+    KeyRange range = file.ref().range();
+    if (!wanted.isBeforeEndOf(range)) {
+      return null;
+    }
+    StoredCell key = wanted;
+    int level = 0;
+    if (path.isEmpty()) {
+      StoredCell start = StoredCell.beforeRow(range.start());
+      key = wanted.compareTo(start) < 0 ? start : wanted;
+      path.add(new BlockCursor(indexes.apply(file.topIndex())));
+    } else {
+      while (level < path.size() && path.get(level).current().compareTo(key) >= 0) {
+        level++;
+      }
+    }
+    if (level < path.size()) {
+      if (path.get(level).seek(key) == null) {
+        return null;
+      }
+      descendFrom(level, key);
+    }
+    // The key may lie between a block's last cell and the key of its entry.
+    StoredCell cell = cells.seek(key);
+    return ifInRange(cell != null ? cell : firstOfNextBlock());
+  }
+
+  @Override
+  public @Nullable StoredCell next() {
+    StoredCell cell = cells.next();
+    return ifInRange(cell != null ? cell : firstOfNextBlock());
+  }
+
+  @Override
+  public Sequence newest() {
+    return file.newest();
+  }
+
+  private @Nullable StoredCell firstOfNextBlock() {
+    if (end != null && path.getLast().current().compareTo(end) >= 0) {
+      return null;
+    }
+    for (int level = path.size() - 1; level >= 0; level--) {
+      if (path.get(level).next() != null) {
+        descendFrom(level, null);
+        return cells.next();
+      }
+    }
+    return null;
+  }
+
+  /** Follows the entry at {@code level} down to the block of {@code key}, or else to its first. */
+  private void descendFrom(int level, @Nullable StoredCell key) {
+    path.subList(level + 1, path.size()).clear();
+    IndexEntry entry = IndexEntry.of(path.getLast().current());
+    while (!(entry instanceof IndexEntry.Block)) {
+      var below = new BlockCursor(indexes.apply(entry.extent()));
+      StoredCell found = key == null ? below.next() : below.seek(key);
+      if (found == null || path.size() == IndexEntry.MOST_LEVELS) {
+        throw new CorruptDataException("an index leads to no block");
+      }
+      path.add(below);
+      entry = IndexEntry.of(found);
+    }
+    cells = new BlockCursor(blocks.apply(entry.extent()), values);
+  }
+
+  private @Nullable StoredCell ifInRange(@Nullable StoredCell cell) {
+    return cell != null && cell.isBeforeEndOf(file.ref().range()) ? cell : null;
+  }
+}

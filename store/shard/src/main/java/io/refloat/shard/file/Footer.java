@@ -1,0 +1,78 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.model.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The fixed end of a file. Its last bytes are a checksum, the format and a mark, in every format.
+ *
+ * @param oldest and {@code newest} bound the sequences of the file's cells
+ */
+record Footer(
+    BlockHandle topIndex,
+    BlockHandle retryMemory,
+    Sequence oldest,
+    Sequence newest,
+    Sequence checkpointAsOf,
+    long pickedTimestamp) {
+  static final int BYTES = 96;
+
+  private static final int CHECKED_BYTES = 80;
+
+  /** Format 1 had no chunks and two levels of index. It is read as any other. */
+  static final int FORMAT = 2;
+
+  /** "RefloatS". */
+  private static final long MARK = 0x5265666c6f617453L;
+
+  byte[] encode() {
+    var out = new ByteWriter(BYTES);
+    topIndex.writeTo(out);
+    retryMemory.writeTo(out);
+    for (Sequence sequence : List.of(oldest, newest, checkpointAsOf)) {
+      out.writeLong(sequence.epoch());
+      out.writeLong(sequence.counter());
+    }
+    out.writeLong(pickedTimestamp);
+    out.writeInt(ByteReader.checksum(out.array(), 0, CHECKED_BYTES));
+    out.writeInt(FORMAT);
+    out.writeLong(MARK);
+    return out.toArray();
+  }
+
+  /** Whether these {@link #BYTES} bytes end as a footer does. */
+  static boolean isMarked(ByteBuffer stored) {
+    return stored.getLong(BYTES - Long.BYTES) == MARK;
+  }
+
+  static Footer decode(ByteReader stored) {
+    int from = stored.skip(CHECKED_BYTES);
+    int checksum = stored.readInt();
+    int format = stored.readInt();
+    if (stored.readLong() != MARK) {
+      throw new CorruptDataException("it does not end as a sorted file does");
+    }
+    if (format < 1 || format > FORMAT) {
+      throw new CorruptDataException("it has the unknown format " + format);
+    }
+    if (ByteReader.checksum(stored.array(), from, from + CHECKED_BYTES) != checksum) {
+      throw new CorruptDataException("its footer fails its checksum");
+    }
+    var in = new ByteReader(stored.array(), from, from + CHECKED_BYTES);
+    return new Footer(
+        BlockHandle.read(in),
+        BlockHandle.read(in),
+        sequence(in),
+        sequence(in),
+        sequence(in),
+        in.readLong());
+  }
+
+  private static Sequence sequence(ByteReader in) {
+    return new Sequence(in.readLong(), in.readLong());
+  }
+}

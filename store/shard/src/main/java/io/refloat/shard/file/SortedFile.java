@@ -1,0 +1,302 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.FileRef;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.Locator;
+import io.refloat.storage.SharedStorage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A sorted file, as far as a shard refers to it. Any number of threads may read. */
+public final class SortedFile {
+  private final FileRef ref;
+  private final FileBytes reader;
+  private final BlockCache cache;
+  private final Footer footer;
+
+  /** Blocks that are kept here rather than in the cache. Filled only while the file is opened. */
+  private final List<Held> held = new ArrayList<>();
+
+  private static final class Held {
+    final long offset;
+    final byte[] block;
+
+    Held(long offset, byte[] block) {
+      this.offset = offset;
+      this.block = block;
+    }
+  }
+
+  /** A file, and the checkpoint that came with its tail. */
+  public record Opened(SortedFile file, WriteHistorySnapshot checkpoint) {}
+
+  private SortedFile(FileRef ref, FileBytes reader, BlockCache cache, Footer footer) {
+    this.ref = ref;
+    this.reader = reader;
+    this.cache = cache;
+    this.footer = footer;
+  }
+
+  /** Makes one read, of the end of the file. */
+  public static SortedFile open(SharedStorage storage, BlockCache cache, FileRef ref) {
+    FileBytes reader =
+        new CachedFileTail(storage.openFile(ref.path(), ref.locator()), ref.path(), cache);
+    try {
+      if (reader.length() != ref.bytes() || reader.length() < Footer.BYTES) {
+        throw new CorruptDataException(
+            "it has " + reader.length() + " bytes, and was recorded with " + ref.bytes());
+      }
+      ByteBuffer end = reader.read(reader.length() - Footer.BYTES, Footer.BYTES);
+      return new SortedFile(ref, reader, cache, Footer.decode(ByteReader.of(end)));
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException("sorted file " + ref.path(), e);
+    }
+  }
+
+  /** The file that {@code writer} has just finished. Reads nothing. */
+  public static SortedFile writtenBy(
+      SortedFileWriter writer, FileReader file, BlockCache cache, FileRef ref) {
+    return new SortedFile(ref, new CachedFileTail(file, ref.path(), cache), cache, writer.footer());
+  }
+
+  /**
+   * Reads nothing but {@code end}, which {@link SortedFileWriter#tailBytes} measured, and keeps the
+   * indexes and the filter in there. In a file of one section, a get then reads only its block of
+   * cells.
+   */
+  public static Opened openHoldingTail(
+      FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
+    long tailStart = ref.bytes() - end.remaining();
+    var tail = new ReadAhead(reader, tailStart, end);
+    Footer footer =
+        Footer.decode(tail.read(new BlockHandle(ref.bytes() - Footer.BYTES, Footer.BYTES)));
+    var file = new SortedFile(ref, reader, cache, footer);
+    file.hold(footer.topIndex(), tail);
+    var sections = new BlockCursor(file.held.getFirst().block);
+    for (StoredCell entry = sections.next(); entry != null; entry = sections.next()) {
+      if (IndexEntry.of(entry) instanceof IndexEntry.Section section
+          && section.extent().offset() >= tailStart) {
+        file.hold(section.extent(), tail);
+        file.hold(section.filter(), tail);
+      }
+    }
+    return new Opened(file, file.readCheckpoint(tail));
+  }
+
+  private void hold(BlockHandle extent, ReadAhead source) {
+    held.add(new Held(extent.offset(), load(extent, source)));
+  }
+
+  /** Leaves what it holds to the cache. Only before any other thread has seen the file. */
+  public void holdNothing() {
+    held.clear();
+  }
+
+  /** What the file keeps outside the cache. */
+  public long heapBytes() {
+    long bytes = 0;
+    for (Held one : held) {
+      bytes += one.block.length;
+    }
+    return bytes;
+  }
+
+  /** Gives the file's {@linkplain FileReader#relocate present locator}, if it is a stored one. */
+  public CompletableFuture<Locator> relocate() {
+    return reader instanceof CachedFileTail stored
+        ? stored.file().relocate()
+        : CompletableFuture.completedFuture(ref.locator());
+  }
+
+  public FileRef ref() {
+    return ref;
+  }
+
+  /** No cell is earlier than this. */
+  public Sequence oldest() {
+    return footer.oldest();
+  }
+
+  /** No cell is later than this. */
+  public Sequence newest() {
+    return footer.newest();
+  }
+
+  public boolean hasCells() {
+    return !newest().isBefore(oldest());
+  }
+
+  /** Known without reading the checkpoint. */
+  public Sequence checkpointAsOf() {
+    return footer.checkpointAsOf();
+  }
+
+  /** The size of the checkpoint as it is stored. */
+  public int checkpointBytes() {
+    return footer.retryMemory().length();
+  }
+
+  public WriteHistorySnapshot readCheckpoint() {
+    return readCheckpoint(new ReadAhead(reader));
+  }
+
+  private WriteHistorySnapshot readCheckpoint(ReadAhead source) {
+    byte[] retryMemory = load(footer.retryMemory(), source);
+    return new WriteHistorySnapshot(footer.checkpointAsOf(), footer.pickedTimestamp(), retryMemory);
+  }
+
+  /** False if the file certainly has nothing for the row of {@code beforeRow}. */
+  public boolean mayHave(StoredCell beforeRow, ReadScope scope) {
+    if (!covers(beforeRow)) {
+      return false;
+    }
+    IndexEntry entry = descend(beforeRow, indexes(scope));
+    if (!(entry instanceof IndexEntry.Section section)) {
+      return false;
+    }
+    byte[] filter = ifPresent(section.filter());
+    return section.mayHave(filter != null ? filter : fetchFilter(section, scope), beforeRow);
+  }
+
+  /** The section's index comes in the same read, since it lies just before and is needed next. */
+  private byte[] fetchFilter(IndexEntry.Section section, ReadScope scope) {
+    var blocks = new BlockReader(ref.path(), reader, cache, scope, false);
+    blocks.expectUpTo(section.filter().end());
+    var _ = blocks.apply(section.extent());
+    return blocks.apply(section.filter());
+  }
+
+  /**
+   * The section in which {@code key} would be, or null if it lies after them all. If {@code
+   * indexes} gives null for a subtree on the way, that is the result.
+   */
+  private @Nullable IndexEntry descend(
+      StoredCell key, Function<BlockHandle, byte @Nullable []> indexes) {
+    IndexEntry entry = new IndexEntry.Subtree(footer.topIndex());
+    for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
+      byte[] index = indexes.apply(entry.extent());
+      if (index == null) {
+        return entry;
+      }
+      StoredCell found = new BlockCursor(index).seek(key);
+      entry = found == null ? null : IndexEntry.of(found);
+      if (!(entry instanceof IndexEntry.Subtree)) {
+        return entry;
+      }
+    }
+    throw new CorruptDataException("an index leads to no section");
+  }
+
+  /** Whether {@link #mayHave}, or the seek that may follow it, would ask storage. */
+  public boolean wouldWaitForRow(StoredCell beforeRow) {
+    return covers(beforeRow) && wouldWait(beforeRow, true);
+  }
+
+  /** Whether a cursor's first seek would ask storage. */
+  public boolean wouldWaitAt(StoredCell key) {
+    StoredCell start = StoredCell.beforeRow(ref.range().start());
+    return wouldWait(key.compareTo(start) < 0 ? start : key, false);
+  }
+
+  private boolean wouldWait(StoredCell key, boolean asksFilter) {
+    IndexEntry found = descend(key, this::ifPresent);
+    if (!(found instanceof IndexEntry.Section section)) {
+      return found != null;
+    }
+    if (asksFilter) {
+      byte[] filter = ifPresent(section.filter());
+      if (filter == null || !section.mayHave(filter, key)) {
+        return filter == null;
+      }
+    }
+    byte[] index = ifPresent(section.extent());
+    StoredCell entry = index == null ? null : new BlockCursor(index).seek(key);
+    return entry == null || ifPresent(IndexEntry.of(entry).extent()) == null;
+  }
+
+  private boolean covers(StoredCell key) {
+    return ref.range().contains(key.array(), key.rowFrom(), key.rowTo());
+  }
+
+  /** A cursor for serving reads, which goes through the block cache. */
+  public CellCursor cursor(ReadScope scope) {
+    return cachedCursor(scope);
+  }
+
+  /** The same for a read of one row. */
+  public CellCursor cursorOfRow(StoredCell beforeRow, ReadScope scope) {
+    return cachedCursor(scope).onlyFor(beforeRow);
+  }
+
+  private FileCursor cachedCursor(ReadScope scope) {
+    var cells = new BlockReader(ref.path(), reader, cache, scope, true);
+    var chunks = new BlockReader(ref.path(), reader, cache, scope, true);
+    return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks));
+  }
+
+  /** Whether its {@link #uncachedCursor} holds a large part of it from the first cell on. */
+  public boolean isReadWhole() {
+    return reader.isReadWhole();
+  }
+
+  /** A cursor for reading everything once, which leaves the cache to others. */
+  public CellCursor uncachedCursor(ReadScope scope) {
+    var cells = new BlockReader(ref.path(), reader, null, scope, true);
+    cells.expectUpTo(isReadWhole() ? ref.bytes() : 0);
+    return new FileCursor(
+        this,
+        new BlockReader(ref.path(), reader, null, scope, false),
+        cells,
+        new ValueChunks(new BlockReader(ref.path(), reader, null, scope, true)));
+  }
+
+  /** Brings blocks of any kind into the cache. */
+  void prefetch(List<BlockHandle> extents, ReadScope scope) {
+    var blocks = new BlockReader(ref.path(), reader, cache, scope, true);
+    for (BlockHandle extent : extents) {
+      if (ifPresent(extent) == null) {
+        var _ = blocks.apply(extent);
+        cache.markHot(ref.path(), extent.offset());
+      }
+    }
+  }
+
+  BlockHandle topIndex() {
+    return footer.topIndex();
+  }
+
+  Function<BlockHandle, byte[]> indexes(ReadScope scope) {
+    var stored = new BlockReader(ref.path(), reader, cache, scope, false);
+    return extent -> {
+      byte[] block = ifHeld(extent);
+      return block != null ? block : stored.apply(extent);
+    };
+  }
+
+  private byte @Nullable [] ifPresent(BlockHandle extent) {
+    byte[] block = ifHeld(extent);
+    return block != null ? block : cache.getIfPresent(ref.path(), extent.offset());
+  }
+
+  private byte @Nullable [] ifHeld(BlockHandle extent) {
+    for (Held one : held) {
+      if (one.offset == extent.offset()) {
+        return one.block;
+      }
+    }
+    return null;
+  }
+
+  private byte[] load(BlockHandle extent, ReadAhead source) {
+    return BlockReader.load(ref.path(), extent, source);
+  }
+}

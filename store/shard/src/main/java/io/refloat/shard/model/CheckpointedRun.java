@@ -1,0 +1,33 @@
+package io.refloat.shard.model;
+
+import io.refloat.storage.FileReader;
+import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+
+/**
+ * A run that an earlier owner wrote, from {@code offset} on, into a file that many share. The file
+ * must last until a {@code FileChange} says that the inheritance is flushed.
+ *
+ * @param tail the read of its last {@link RunOutline#tailBytes}, which the opening finishes
+ */
+public record CheckpointedRun(
+    RunOutline outline, StoragePath path, FileReader file, long offset, Supplier<ByteBuffer> tail) {
+
+  /** Reads the run's tail only when the opening comes to it, and does not keep it. */
+  public static CheckpointedRun later(
+      RunOutline outline, StoragePath path, FileReader file, long offset) {
+    Supplier<ByteBuffer> tail = () -> file.read(tailStart(outline, offset), outline.tailBytes());
+    return new CheckpointedRun(outline, path, file, offset, tail);
+  }
+
+  /** The same run, with the read of its tail begun. */
+  public CheckpointedRun prefetched() {
+    Supplier<ByteBuffer> begun = file.beginRead(tailStart(outline, offset), outline.tailBytes());
+    return new CheckpointedRun(outline, path, file, offset, begun);
+  }
+
+  private static long tailStart(RunOutline outline, long offset) {
+    return offset + outline.bytes() - outline.tailBytes();
+  }
+}

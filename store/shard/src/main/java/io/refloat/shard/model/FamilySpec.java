@@ -1,0 +1,33 @@
+package io.refloat.shard.model;
+
+import io.refloat.environment.ClusterInstant;
+import java.util.List;
+
+/**
+ * A column family and its limits.
+ *
+ * @param id not negative, and never used again within its table
+ * @param maxAgeMicros 0 keeps cells for ever
+ * @param former the limits that were raised, oldest first
+ */
+public record FamilySpec(
+    int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
+  /** A family whose limits have never been raised. */
+  public FamilySpec(int id, String name, int maxVersions, long maxAgeMicros) {
+    this(id, name, maxVersions, maxAgeMicros, List.of());
+  }
+
+  /**
+   * How often the limits have been raised. Every put is stored with this number. A raise counts
+   * only once it is settled what the old limits leave, or a put that one of those hid could come
+   * back.
+   */
+  public int limitsVersion() {
+    return former.isEmpty() ? 0 : former.getLast().version() + (former.getLast().ending() ? 0 : 1);
+  }
+
+  /** The lowest timestamp that has not expired at {@code now}. */
+  public long oldestKept(ClusterInstant now) {
+    return maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
+  }
+}

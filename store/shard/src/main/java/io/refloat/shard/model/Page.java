@@ -1,0 +1,24 @@
+package io.refloat.shard.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of a scan. It may have no rows and still not be the last.
+ *
+ * @param rows none is empty, and only the last may have more
+ * @param resumeAt every row below this key has been looked at; null once the whole range has
+ * @param cut where the last row was cut, if it has more
+ * @param rowChanged the rest of a cut row cannot be read as of its first piece; there are no rows
+ */
+public record Page(
+    List<ResultRow> rows,
+    byte @Nullable [] resumeAt,
+    @Nullable RowPosition cut,
+    boolean rowChanged) {
+  public static final Page ROW_CHANGED = new Page(List.of(), null, null, true);
+
+  public Page(List<ResultRow> rows, byte @Nullable [] resumeAt) {
+    this(rows, resumeAt, null, false);
+  }
+}

@@ -1,0 +1,12 @@
+package io.refloat.shard.model;
+
+/**
+ * One version of a column.
+ *
+ * @param picked whether a server picked its timestamp, if the {@link Selection} asked
+ */
+public record ResultCell(Column column, long timestampMicros, byte[] value, boolean picked) {
+  public ResultCell(Column column, long timestampMicros, byte[] value) {
+    this(column, timestampMicros, value, false);
+  }
+}

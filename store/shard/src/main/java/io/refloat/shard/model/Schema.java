@@ -1,0 +1,62 @@
+package io.refloat.shard.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The families of a table. Cells of any other family are taken to have been dropped. */
+public final class Schema {
+  private final NavigableMap<Integer, FamilySpec> byId = new TreeMap<>();
+  private final Map<String, FamilySpec> byName = new HashMap<>();
+
+  private final long table;
+  private final boolean limitsAge;
+
+  public Schema(long table, List<FamilySpec> families) {
+    this.table = table;
+    for (FamilySpec family : families) {
+      byId.put(family.id(), family);
+      byName.put(family.name(), family);
+    }
+    limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
+  }
+
+  /** Differs between tables, and whenever a family or a limit does. Not cheap. */
+  public long fingerprint() {
+    byte[] description = (table + " " + families()).getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(description).getMostSignificantBits();
+  }
+
+  /** Whether what its shards return depends on the time. */
+  public boolean limitsAge() {
+    return limitsAge;
+  }
+
+  /** Every family, in order of id. */
+  public List<FamilySpec> families() {
+    return List.copyOf(byId.values());
+  }
+
+  /** The family with this id, or null if it has been dropped. */
+  public @Nullable FamilySpec withId(int id) {
+    return byId.get(id);
+  }
+
+  public boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
+  /** The family with this name, or else an {@link InvalidRequestException}. */
+  public FamilySpec named(String name) {
+    FamilySpec family = byName.get(name);
+    if (family == null) {
+      throw new InvalidRequestException("the table has no family '" + name + "'");
+    }
+    return family;
+  }
+}

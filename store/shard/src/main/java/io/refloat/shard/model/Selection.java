@@ -1,0 +1,40 @@
+package io.refloat.shard.model;
+
+import java.util.List;
+
+/**
+ * Which cells of a row to return. With no families and no columns, all of them.
+ *
+ * @param families whole families
+ * @param columns one whose family is empty stands for that qualifier in every family
+ * @param maxVersions of each column, newest first; 0 means 1
+ * @param untilMicros timestamps up to but not including this one; 0 is unbounded
+ * @param maxColumns of each row; 0 is unbounded
+ * @param tellPicked asks for {@link ResultCell#picked}
+ */
+public record Selection(
+    List<String> families,
+    List<Column> columns,
+    int maxVersions,
+    long fromMicros,
+    long untilMicros,
+    int maxColumns,
+    boolean tellPicked) {
+  /** The newest version of every column. */
+  public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
+
+  public Selection(
+      List<String> families,
+      List<Column> columns,
+      int maxVersions,
+      long fromMicros,
+      long untilMicros,
+      int maxColumns) {
+    this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false);
+  }
+
+  /** The same without its limit on columns. */
+  public Selection withAllColumns() {
+    return new Selection(families, columns, maxVersions, fromMicros, untilMicros, 0, tellPicked);
+  }
+}

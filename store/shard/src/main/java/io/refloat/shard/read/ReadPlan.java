@@ -1,0 +1,123 @@
+package io.refloat.shard.read;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A selection, resolved against a schema at one time. */
+public final class ReadPlan {
+  /**
+   * What is wanted of one family.
+   *
+   * @param qualifiers null for all of them
+   * @param lowestTimestamp that is both selected and not expired
+   */
+  record Part(FamilySpec family, @Nullable NavigableSet<byte[]> qualifiers, long lowestTimestamp) {}
+
+  /** Each is held once for every family, which the request's size does not pay for. */
+  private static final int MAX_IN_EVERY_FAMILY = 16;
+
+  private final NavigableMap<Integer, Part> parts = new TreeMap<>();
+  private final Selection selection;
+  private final Schema schema;
+  private final ClusterInstant now;
+  private boolean cutsColumns;
+
+  /** An unknown family is an {@link InvalidRequestException}. */
+  public ReadPlan(Selection selection, Schema schema, ClusterInstant now) {
+    this.selection = selection;
+    this.schema = schema;
+    this.now = now;
+    if (selection.families().isEmpty() && selection.columns().isEmpty()) {
+      schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
+    }
+    for (String name : selection.families()) {
+      FamilySpec family = schema.named(name);
+      parts.put(family.id(), part(family, null));
+    }
+    int inEveryFamily = 0;
+    for (Column column : selection.columns()) {
+      if (!column.family().isEmpty()) {
+        want(schema.named(column.family()), column.qualifier());
+      } else if (++inEveryFamily <= MAX_IN_EVERY_FAMILY) {
+        schema.families().forEach(family -> want(family, column.qualifier()));
+      } else {
+        throw new InvalidRequestException("too many of the selected columns name no family");
+      }
+    }
+  }
+
+  private void want(FamilySpec family, byte[] qualifier) {
+    Part part =
+        parts.computeIfAbsent(
+            family.id(), _ -> part(family, new TreeSet<>(Arrays::compareUnsigned)));
+    if (part.qualifiers() != null) {
+      part.qualifiers().add(qualifier);
+    }
+  }
+
+  /** Whether a column that alone fills a reply is cut between two versions. Returns this plan. */
+  public ReadPlan cuttingColumns(boolean cuts) {
+    cutsColumns = cuts;
+    return this;
+  }
+
+  boolean cutsColumns() {
+    return cutsColumns;
+  }
+
+  private Part part(FamilySpec family, @Nullable NavigableSet<byte[]> qualifiers) {
+    long lowest = Math.max(selection.fromMicros(), family.oldestKept(now));
+    return new Part(family, qualifiers, lowest);
+  }
+
+  /** The first wanted family whose id is at least {@code family}. */
+  @Nullable Part partFrom(int family) {
+    Map.Entry<Integer, Part> entry = parts.ceilingEntry(family);
+    return entry == null ? null : entry.getValue();
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  ClusterInstant now() {
+    return now;
+  }
+
+  /** Differs whenever a plan for the same reading of the time might hide other cells. */
+  public long fingerprint() {
+    return schema.fingerprint() + (schema.limitsAge() ? now.steps().hashCode() : 0);
+  }
+
+  boolean isTooNew(long timestamp) {
+    return selection.untilMicros() != 0 && timestamp >= selection.untilMicros();
+  }
+
+  boolean tellsPicked() {
+    return selection.tellPicked();
+  }
+
+  int maxVersions() {
+    return selection.maxVersions() == 0 ? 1 : unsigned(selection.maxVersions());
+  }
+
+  int maxColumns() {
+    return selection.maxColumns() == 0 ? Integer.MAX_VALUE : unsigned(selection.maxColumns());
+  }
+
+  /** Limits are unsigned on the wire, so a negative one is merely very large. */
+  private static int unsigned(int limit) {
+    return limit < 0 ? Integer.MAX_VALUE : limit;
+  }
+}

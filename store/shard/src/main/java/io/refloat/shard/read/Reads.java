@@ -1,0 +1,83 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.ScanSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Gets and scans over the cursors of a shard's sources. */
+public final class Reads {
+  private Reads() {}
+
+  /** The row of {@code beforeRow}, with no cells if there is none. */
+  public static ResultRow row(
+      List<CellCursor> sources,
+      StoredCell beforeRow,
+      ReadPlan plan,
+      long maxBytes,
+      ReadScope scope) {
+    var cursor = new MergedCursor(sources, beforeRow);
+    return new RowReader(cursor, plan, beforeRow, maxBytes, scope).read();
+  }
+
+  /**
+   * One page of a scan of a shard. Only a row that would fill a page alone is ever cut, so that
+   * every other is seen at one instant.
+   *
+   * @param visible the last edit that the sources show
+   * @param maxMoves the page ends with the row in which it has done this much work, even if it has
+   *     found nothing
+   */
+  public static Page page(
+      List<CellCursor> sources,
+      Sequence visible,
+      KeyRange shard,
+      ScanSpec scan,
+      ReadPlan plan,
+      long maxMoves,
+      ReadScope scope) {
+    KeyRange range = scan.range().intersect(shard);
+    StoredCell start = StoredCell.beforeRow(range.start());
+    var cursor = new MergedCursor(sources, start);
+    List<ResultRow> rows = new ArrayList<>();
+    long bytes = 0;
+    StoredCell cell;
+    while ((cell = cursor.current()) != null && cell.isBeforeEndOf(range)) {
+      boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
+      if (full || cursor.moves() >= maxMoves) {
+        return new Page(rows, cell.copyRow());
+      }
+      StoredCell afterRow = cell.afterScopeOf(CellType.DELETE_ROW);
+      var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), scope);
+      if (scan.after() != null && cell.hasRowOf(start)) {
+        reader.resume(scan.after());
+      }
+      ResultRow row = reader.read();
+      if (reader.hasChanged()) {
+        return Page.ROW_CHANGED;
+      }
+      if (!row.cells().isEmpty()) {
+        bytes += reader.bytes();
+        boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
+        if (!fits) {
+          return new Page(rows, row.key());
+        }
+        rows.add(row);
+        if (row.more()) {
+          return new Page(rows, row.key(), reader.cutAt(visible), false);
+        }
+      }
+      cursor.seek(afterRow);
+    }
+    return new Page(rows, Arrays.equals(range.end(), scan.range().end()) ? null : shard.end());
+  }
+}

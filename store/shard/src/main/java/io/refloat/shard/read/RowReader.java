@@ -1,0 +1,269 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.cells.VersionFilter;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.RowPosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row at which a cursor stands. It seeks past what is not wanted, so its cost follows the
+ * answer and the dead cells among it, not the width of the row. It leaves the cursor anywhere up to
+ * the next row.
+ */
+final class RowReader {
+  /** Counted for each cell besides its names and value, so that tiny cells fill a reply too. */
+  private static final int CELL_OVERHEAD = 24;
+
+  /** Where a column may not be cut, this is what bounds the memory of a read of many versions. */
+  private static final int MAX_EXCESS_BYTES = 64 << 20;
+
+  /** The objects that carry a cell from here to the wire. */
+  private static final int HEAP_PER_CELL = 256;
+
+  /** A charge takes two locks, so small cells are charged for together. */
+  private static final int MOST_UNCHARGED_BYTES = 16 << 10;
+
+  private final MergedCursor cursor;
+  private final ReadPlan plan;
+  private final StoredCell row;
+  private final long maxBytes;
+  private final ReadScope scope;
+
+  private final List<ResultCell> cells = new ArrayList<>();
+
+  /** Cells before this key were returned by an earlier page. */
+  private StoredCell resumeAt;
+
+  /** No cell that the reader meets may be later than this. */
+  private Sequence asOf = Sequence.LAST;
+
+  private @Nullable RowPosition resumed;
+  private long movesNoted;
+  private boolean changed;
+  private int lastFamily;
+  private long bytes;
+  private long uncharged;
+  private int columns;
+  private boolean cut;
+  private boolean cutWithinColumn;
+
+  /** The row is cut once it holds {@code maxBytes}: between two columns, unless the plan says. */
+  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, ReadScope scope) {
+    this.scope = scope;
+    this.cursor = cursor;
+    this.plan = plan;
+    this.row = row.beforeFamily(StoredCell.NO_FAMILY);
+    this.maxBytes = maxBytes;
+
+    this.resumeAt = this.row;
+    this.movesNoted = cursor.moves();
+  }
+
+  void resume(RowPosition position) {
+    StoredCell column = row.beforeColumn(position.family(), position.qualifier());
+    resumeAt = position.isWithinColumn() ? column : column.afterAllOf(CellType.PUT);
+    resumed = position;
+    if (position.epoch() != 0) {
+      asOf = new Sequence(position.epoch(), position.counter());
+    }
+  }
+
+  /** Whether the row has changed since its first piece, so that what was read must not be used. */
+  boolean hasChanged() {
+    return changed;
+  }
+
+  /** Where the row was cut, by a read that could see the edits up to {@code visible}. */
+  RowPosition cutAt(Sequence visible) {
+    Sequence first = asOf.min(visible);
+    byte[] qualifier = cells.getLast().column().qualifier();
+    return new RowPosition(
+        lastFamily,
+        qualifier,
+        first.epoch(),
+        first.counter(),
+        plan.now().micros(),
+        plan.fingerprint(),
+        cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN);
+  }
+
+  ResultRow read() {
+    Sequence deleted = passTombstones(CellType.DELETE_ROW, Sequence.FIRST);
+    ReadPlan.Part part = plan.partFrom(resumeAt.family());
+    while (part != null && !isDone()) {
+      int family = part.family().id();
+      cursor.seek(row.beforeFamily(family));
+      StoredCell cell = inRow();
+      if (cell == null) {
+        break;
+      }
+      if (cell.family() == family) {
+        readFamily(part, passTombstones(CellType.DELETE_FAMILY, deleted));
+        part = plan.partFrom(family + 1);
+      } else {
+        part = plan.partFrom(cell.family());
+      }
+    }
+    noteMoves();
+    settle();
+    return new ResultRow(row.copyRow(), cells, cut);
+  }
+
+  /** Roughly what the row takes in a reply. */
+  long bytes() {
+    return bytes + row.rowTo() - row.rowFrom();
+  }
+
+  private void readFamily(ReadPlan.Part part, Sequence deleted) {
+    int family = part.family().id();
+    if (resumeAt.family() == family) {
+      cursor.seek(resumeAt);
+    }
+    var versions = new VersionFilter(part.family(), plan.now());
+    StoredCell cell;
+    while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
+      noteMoves();
+      byte[] qualifier = cell.copyQualifier();
+      byte[] wanted = part.qualifiers() == null ? qualifier : part.qualifiers().ceiling(qualifier);
+      if (wanted == null) {
+        return;
+      }
+      if (!Arrays.equals(wanted, qualifier)) {
+        cursor.seek(row.beforeColumn(family, wanted));
+      } else {
+        StoredCell end = cell.afterScopeOf(CellType.DELETE_COLUMN);
+        var column = new Column(part.family().name(), qualifier);
+        versions.beginColumn();
+        readVersions(part, versions, column, end, passTombstones(CellType.DELETE_COLUMN, deleted));
+        cursor.seek(end);
+      }
+    }
+  }
+
+  /** A full row is cut only once it is known to have a further cell to return. */
+  private void readVersions(
+      ReadPlan.Part part, VersionFilter versions, Column column, StoredCell end, Sequence deleted) {
+    long returnedFrom = returnedFrom(part, column);
+    long bytesBefore = bytes;
+    int taken = 0;
+    int first = cells.size();
+    boolean full = isFull();
+    StoredCell cell;
+    while ((cell = cursor.current()) != null
+        && cell.compareTo(end) < 0
+        && cell.timestamp() >= part.lowestTimestamp()) {
+      noteMoves();
+      Sequence sequence = cell.sequence();
+      changed |= asOf.isBefore(sequence);
+      if (sequence.isBefore(deleted)) {
+        cursor.nextAfterHidden(deleted, end);
+        continue;
+      }
+      if (versions.isVisible(cell) && !plan.isTooNew(cell.timestamp())) {
+        cutWithinColumn =
+            plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
+        if (full || cutWithinColumn) {
+          cut = true;
+          break;
+        }
+        taken++;
+        if (returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom) {
+          charge(cell);
+          boolean picked = plan.tellsPicked() && cell.isPicked();
+          add(new ResultCell(column, cell.timestamp(), cell.copyValue(), picked));
+        }
+      }
+      if (versions.isExhausted() || taken == plan.maxVersions()) {
+        break;
+      }
+      cursor.next();
+    }
+    if (cells.size() > first) {
+      columns++;
+      lastFamily = part.family().id();
+    }
+  }
+
+  /**
+   * The timestamp from which on an earlier page has returned the column. Those versions are gone
+   * through again, since they count towards the limits.
+   */
+  private long returnedFrom(ReadPlan.Part part, Column column) {
+    return resumed != null
+            && resumed.family() == part.family().id()
+            && Arrays.equals(resumed.qualifier(), column.qualifier())
+        ? resumed.timestamp()
+        : RowPosition.WHOLE_COLUMN;
+  }
+
+  private void noteMoves() {
+    scope.noteMoves(cursor.moves() - movesNoted);
+    movesNoted = cursor.moves();
+  }
+
+  /** Passes any tombstones of a kind here, and returns the latest of them and {@code deleted}. */
+  private Sequence passTombstones(CellType kind, Sequence deleted) {
+    StoredCell cell = inRow();
+    if (cell == null || cell.kind() != kind) {
+      return deleted;
+    }
+    Sequence latest = cell.sequence().max(deleted);
+    changed |= asOf.isBefore(latest);
+    StoredCell endOfScope = cell.afterScopeOf(kind);
+    cursor.seek(cell.afterAllOf(kind));
+    cursor.skipHiddenBy(latest, endOfScope);
+    return latest;
+  }
+
+  /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */
+  private void charge(StoredCell cell) {
+    int key = cells.isEmpty() ? row.rowTo() - row.rowFrom() : 0;
+    uncharged += HEAP_PER_CELL + 2L * (key + cell.columnBytes());
+    if (uncharged >= MOST_UNCHARGED_BYTES) {
+      settle();
+    }
+  }
+
+  private void settle() {
+    if (uncharged > 0) {
+      scope.chargeResult(uncharged);
+      uncharged = 0;
+    }
+  }
+
+  private void add(ResultCell cell) {
+    cells.add(cell);
+    Column column = cell.column();
+    bytes += CELL_OVERHEAD + column.family().length() + column.qualifier().length;
+    bytes += cell.value().length;
+    if (bytes - MAX_EXCESS_BYTES > maxBytes) {
+      throw new InvalidRequestException(
+          "the versions of one column are too large for a reply; ask for fewer");
+    }
+  }
+
+  private @Nullable StoredCell inRow() {
+    StoredCell cell = cursor.current();
+    return cell != null && cell.hasRowOf(row) ? cell : null;
+  }
+
+  // A scan resumes after the last cell that it got, so a row cannot be cut before it has one.
+  private boolean isFull() {
+    return !cells.isEmpty() && bytes >= maxBytes;
+  }
+
+  private boolean isDone() {
+    return cut || changed || columns == plan.maxColumns();
+  }
+}

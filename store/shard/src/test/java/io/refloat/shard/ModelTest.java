@@ -1,0 +1,316 @@
+package io.refloat.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.NaiveTable;
+import io.refloat.shard.fixture.RandomRequests;
+import io.refloat.shard.fixture.ShardRecord;
+import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.fixture.Words;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.FormerLimits;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.RowPosition;
+import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Selection;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.memory.Faults;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A table's shards go through every kind of change, flush, compaction, crash, move, split and merge
+ * in a seeded order, and must answer every read and retry as a naive table does.
+ */
+class ModelTest {
+  private static final int STEPS = 800;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("refloat.seeds", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void shardsAnswerAsANaiveTableDoes(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), false).run();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andSoTheyDoWhenHeirsOpenFromRunsAndATail(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), true).run();
+  }
+
+  private static final class Trial {
+    private final boolean withRuns;
+    private final RandomGenerator random;
+    private final TestCluster cluster;
+    private final RandomRequests requests;
+    private final NaiveTable model;
+    private final List<HostedShard> shards = new ArrayList<>();
+    private final List<Map.Entry<Change, Outcome>> answered = new ArrayList<>();
+    private final Map<byte[], Long> lastPicked = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** An expired cell would come back if the clock did, so a run has one or the other. */
+    private final boolean cellsExpire;
+
+    private FamilySpec first;
+
+    Trial(RandomGenerator random, boolean withRuns) {
+      this.withRuns = withRuns;
+      this.random = random;
+      cluster =
+          new TestCluster(
+              new ShardSettings(1 << random.nextInt(10), 1 << 20, random.nextInt(1, 60)));
+      requests = new RandomRequests(random, cluster);
+      model = new NaiveTable(cluster);
+      cellsExpire = random.nextBoolean();
+      first = new FamilySpec(0, "first", 2, cellsExpire ? 300 : 0);
+      alter();
+      shards.add(cluster.openEmpty());
+    }
+
+    void run() throws InterruptedException {
+      for (int step = 0; step < STEPS; step++) {
+        cluster.moveClock(random.nextInt(cellsExpire ? 0 : -3, 4));
+        if (random.nextInt(40) == 0) {
+          alterLimits();
+        }
+        int dice = random.nextInt(100);
+        if (dice < 50) {
+          write();
+        } else if (dice < 58) {
+          retry();
+        } else if (dice < 70) {
+          get();
+        } else if (dice < 76) {
+          scan(new KeyRange(requests.row(), requests.row()), requests.selection());
+        } else if (withRuns && dice < 90) {
+          disturbRuns(random.nextInt(shards.size()));
+        } else {
+          disturb(random.nextInt(shards.size()));
+        }
+      }
+      scan(KeyRange.ALL, Words.EVERYTHING);
+    }
+
+    private void disturbRuns(int at) throws InterruptedException {
+      HostedShard shard = shards.get(at);
+      switch (random.nextInt(10)) {
+        case 0 -> shard.shard().beginSeal();
+        case 1 -> shard.seal();
+        case 2, 3 -> shard.mergeRuns();
+        case 4, 5 -> shards.set(at, open(shard.die()));
+        default -> shard.splitAhead();
+      }
+    }
+
+    private void disturb(int at) throws InterruptedException {
+      HostedShard shard = shards.get(at);
+      switch (random.nextInt(24)) {
+        case 0, 1, 2 -> shards.set(at, open(stop(shard)));
+        case 3 -> split(at);
+        case 4, 5 -> merge(at);
+        case 6 -> alter();
+        case 7, 8, 9, 10, 11 -> shard.shard().compact(() -> false);
+        case 12 -> failToWrite(shard);
+        default -> shard.flush();
+      }
+    }
+
+    /** The file is committed, but the shard is told that it was not. */
+    private void failToWrite(HostedShard shard) throws InterruptedException {
+      cluster.storage().inject(Faults.on(Faults.Call.COMMIT_FILE, "", new Faults.Fate.LoseReply()));
+      int reported = shard.changes().size();
+      try {
+        shard.shard().compact(() -> false);
+        shard.flush();
+      } catch (StorageException e) {
+        assertThat(e.reason()).isEqualTo(StorageException.Reason.UNAVAILABLE);
+      }
+      assertThat(shard.changes()).hasSize(reported);
+      cluster.storage().inject(Faults.NONE);
+    }
+
+    /** The third family is dropped, and another takes its place. */
+    private void alter() {
+      int id = 300 + (int) cluster.nextId();
+      cluster.alter(first, TestCluster.F, TestCluster.G, new FamilySpec(id, "f" + id, 2, 0));
+    }
+
+    /** The model deletes at once what the old limits hid. The shards do so only in rewrites. */
+    private void alterLimits() {
+      model.trim(first.name());
+      List<FormerLimits> former = new ArrayList<>(first.former());
+      former.add(
+          new FormerLimits(
+              first.limitsVersion(),
+              first.maxVersions(),
+              first.oldestKept(ClusterInstant.at(cluster.wallMicros()))));
+      long maxAge = cellsExpire && random.nextBoolean() ? random.nextInt(1, 400) : 0;
+      first = new FamilySpec(0, "first", random.nextInt(1, 5), maxAge, former);
+      List<FamilySpec> families = new ArrayList<>(cluster.schema().families());
+      families.set(0, first);
+      cluster.alter(families.toArray(FamilySpec[]::new));
+    }
+
+    private void write() {
+      Change change = requests.change(newId());
+      HostedShard shard = shardOf(change.row());
+      CompletableFuture<Outcome> outcome = shard.shard().write(change);
+      var edit = new EditScanner(ByteBuffer.wrap(shard.inFlight().getLast().bytes()));
+      edit.next();
+      long picked = edit.read(_ -> {}).pickedTimestamp();
+      assertThat(picked).isGreaterThanOrEqualTo(cluster.wallMicros());
+      assertThat(picked).isGreaterThan(lastPicked.getOrDefault(change.row(), 0L));
+      lastPicked.put(change.row(), picked);
+
+      checkGet(change.row(), Words.EVERYTHING); // not durable, so not visible
+      shard.sync();
+      assertThat(outcome).isCompletedWithValue(model.apply(change, picked));
+      answered.add(Map.entry(change, outcome.join()));
+    }
+
+    private ChangeId newId() {
+      long number = cluster.nextId() * 10 - random.nextLong(4) * 21;
+      return new ChangeId(random.nextInt(3), 100 + number, cluster.wallMicros() / 1000, 0);
+    }
+
+    private void retry() {
+      if (!answered.isEmpty()) {
+        Map.Entry<Change, Outcome> earlier = requests.oneOf(answered);
+        Change change = earlier.getKey();
+        assertThat(shardOf(change.row()).write(change)).isEqualTo(earlier.getValue());
+      }
+    }
+
+    private void get() {
+      checkGet(requests.row(), requests.selection());
+    }
+
+    private void checkGet(byte[] row, Selection selection) {
+      ResultRow found = shardOf(row).shard().get(row, selection, Integer.MAX_VALUE);
+      assertThat(show(List.of(found))).isEqualTo(show(List.of(model.get(row, selection))));
+    }
+
+    /** Pages through as a client does, with budgets that cut rows. */
+    private void scan(KeyRange range, Selection wanted) {
+      var selection =
+          new Selection(
+              wanted.families(),
+              wanted.columns(),
+              wanted.maxVersions(),
+              wanted.fromMicros(),
+              wanted.untilMicros(),
+              0);
+      List<ResultRow> rows = new ArrayList<>();
+      RowPosition after = null;
+      for (byte[] from = range.start(); from != null; ) {
+        var scan =
+            new ScanSpec(
+                new KeyRange(from, range.end()),
+                selection,
+                after,
+                random.nextInt(1, 9),
+                random.nextInt(1, 900));
+        Page page = shardOf(from).shard().scan(scan);
+        assertThat(page.rows()).noneMatch(row -> row.cells().isEmpty());
+        rows.addAll(page.rows());
+        after = page.cut();
+        from = page.resumeAt();
+      }
+      assertThat(show(rows)).isEqualTo(show(model.scan(range, selection)));
+      assertThat(show(scanCellByCell(range, selection))).isEqualTo(show(rows));
+    }
+
+    private List<ResultRow> scanCellByCell(KeyRange range, Selection selection) {
+      List<ResultRow> rows = new ArrayList<>();
+      RowPosition after = null;
+      for (byte[] from = range.start(); from != null; ) {
+        var scan = new ScanSpec(new KeyRange(from, range.end()), selection, after, 1, 1, true);
+        Page page = shardOf(from).shard().scan(scan);
+        rows.addAll(page.rows());
+        after = page.cut();
+        from = page.resumeAt();
+      }
+      return rows;
+    }
+
+    private void split(int at) throws InterruptedException {
+      byte[] key = requests.row();
+      KeyRange range = shards.get(at).range();
+      if (range.contains(key) && !Arrays.equals(key, range.start())) {
+        ShardRecord parent = stop(shards.get(at));
+        shards.set(at, open(parent.below(key)));
+        shards.add(at + 1, open(parent.from(key)));
+      }
+    }
+
+    private void merge(int at) throws InterruptedException {
+      if (at + 1 < shards.size()) {
+        shards.set(at, open(stop(shards.get(at)).mergeWith(stop(shards.remove(at + 1)))));
+      }
+    }
+
+    private ShardRecord stop(HostedShard shard) throws InterruptedException {
+      if (random.nextInt(3) == 0) {
+        return shard.close();
+      }
+      Change lost = requests.change(newId());
+      shard.shard().write(lost);
+      return withRuns && random.nextInt(4) > 0 ? shard.die() : shard.crash();
+    }
+
+    private HostedShard open(ShardRecord record) {
+      List<FileRef> files = new ArrayList<>(record.files());
+      Collections.shuffle(files, random);
+      cluster.replaceCache(random.nextBoolean() ? 0 : 1 << 20);
+      long memory = random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(4000);
+      return cluster.open(new ShardRecord(record.range(), files, record.dead()), memory);
+    }
+
+    private HostedShard shardOf(byte[] row) {
+      return shards.stream().filter(shard -> shard.range().contains(row)).findFirst().orElseThrow();
+    }
+
+    private static List<String> show(List<ResultRow> rows) {
+      HexFormat hex = HexFormat.of();
+      List<String> lines = new ArrayList<>();
+      for (ResultRow row : rows) {
+        for (ResultCell cell : row.cells()) {
+          lines.add(
+              String.join(
+                  " ",
+                  hex.formatHex(row.key()),
+                  cell.column().family(),
+                  hex.formatHex(cell.column().qualifier()),
+                  Long.toString(cell.timestampMicros()),
+                  hex.formatHex(cell.value())));
+        }
+      }
+      return lines;
+    }
+  }
+}

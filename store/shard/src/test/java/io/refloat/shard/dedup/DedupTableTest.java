@@ -1,0 +1,138 @@
+package io.refloat.shard.dedup;
+
+import static io.refloat.shard.fixture.Words.APPLIED;
+import static io.refloat.shard.fixture.Words.counted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.knownbug.KnownBug;
+import io.refloat.shard.ShardSettings;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DedupTableTest {
+  private static final long MINUTE = 60_000;
+
+  @Test
+  void aMinuteOfChangesBehindOneStalledRequestFitsAndThenGoes() {
+    var memory = new DedupTable(ShardSettings.DEFAULT.retryMemoryBytes());
+    long changes = 6_000_000;
+    for (long number = 1; number <= changes; number++) {
+      memory.remember(new ChangeId(1, number, number / 100, 0), APPLIED);
+    }
+
+    assertThat(memory.heapBytes()).isLessThan(3 * changes);
+    assertThat(memory.recall(new ChangeId(1, 0, 0, 0))).isNull();
+    assertThat(memory.recall(new ChangeId(1, 1, 0, 0))).isEqualTo(APPLIED);
+    memory.remember(new ChangeId(1, changes + 1, MINUTE, changes + 1), APPLIED);
+    assertThat(memory.heapBytes()).isLessThan(500);
+  }
+
+  /** Packs that overlapped would be dropped only all together, and searched all for each change. */
+  @Test
+  void aBacklogThatArrivesInAnyOrderIsKeptInOrderOfNumber() {
+    var numbers = new ArrayList<>(LongStream.range(0, 20_000).boxed().toList());
+    Collections.shuffle(numbers, new SplittableRandom(1));
+    var memory = new DedupTable(ShardSettings.DEFAULT.retryMemoryBytes());
+    for (long number : numbers) {
+      assertThat(memory.recall(new ChangeId(1, number, 1, 0))).isNull();
+      memory.remember(new ChangeId(1, number, 1, 0), counted(number));
+    }
+
+    for (long number : numbers) {
+      assertThat(memory.recall(new ChangeId(1, number, 1, 0))).isEqualTo(counted(number));
+    }
+    long whole = memory.heapBytes();
+    assertThat(memory.recall(new ChangeId(1, 18_000, 1, 18_000))).isEqualTo(counted(18_000L));
+    assertThat(memory.heapBytes()).isLessThan(whole / 5);
+  }
+
+  @Test
+  void aQuietClientIsForgottenOnlyWhenTheClockAndOtherStampsAgree() {
+    var memory = new DedupTable(1 << 20);
+    var quiet = new ChangeId(1, 5, 1000, 5);
+    memory.remember(quiet, APPLIED);
+
+    memory.forgetOld(900 * MINUTE);
+    assertThat(memory.recall(quiet)).isEqualTo(APPLIED);
+    memory.remember(new ChangeId(2, 1, 900 * MINUTE, 0), APPLIED);
+    memory.forgetOld(2000);
+    assertThat(memory.recall(quiet)).isEqualTo(APPLIED);
+
+    memory.forgetOld(900 * MINUTE);
+    assertThat(memory.recall(quiet)).isEqualTo(new Outcome.Forgotten(1000));
+    assertThat(memory.recall(new ChangeId(1, 6, 1001, 5))).isNull();
+  }
+
+  @Test
+  void aClientWhoseClockIsFarBehindIsRememberedForAsLongAsOthers() {
+    var memory = new DedupTable(1 << 20);
+    memory.remember(new ChangeId(2, 1, 900 * MINUTE, 0), APPLIED);
+    var behind = new ChangeId(1, 5, 800 * MINUTE, 5);
+    memory.remember(behind, APPLIED);
+
+    memory.remember(new ChangeId(2, 2, 929 * MINUTE, 0), APPLIED);
+    memory.forgetOld(929 * MINUTE);
+    assertThat(memory.recall(behind)).isEqualTo(APPLIED);
+
+    memory.remember(new ChangeId(2, 3, 931 * MINUTE, 0), APPLIED);
+    memory.forgetOld(931 * MINUTE);
+    assertThat(memory.recall(behind)).isInstanceOf(Outcome.Forgotten.class);
+  }
+
+  @Test
+  @KnownBug("R3")
+  void aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome() {
+    var memory = new DedupTable(1 << 20);
+    var honest = new ChangeId(1, 5, 900 * MINUTE, 5);
+    memory.remember(honest, APPLIED);
+
+    for (long client = 2; client < 10_000; client++) {
+      memory.remember(new ChangeId(client, 1, 1L << 62, 0), APPLIED);
+    }
+
+    assertThat(memory.recall(honest)).isEqualTo(APPLIED);
+  }
+
+  /** Stamps are wild, numbers come out of order, and the memory is far too small. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aDecidedChangeIsNeverTakenForNew(long seed) {
+    var random = new SplittableRandom(seed);
+    long capacity = 8 << 10;
+    var memory = new DedupTable(capacity);
+    List<ChangeId> decided = new ArrayList<>();
+    int remembered = 0;
+    for (long step = 100; step < 30_000; step++) {
+      long client = random.nextInt(4) == 0 ? random.nextLong(40) : 0;
+      long finishedBelow = client % 2 == 0 ? 0 : step - random.nextInt(100);
+      var id = new ChangeId(client, step ^ 21, step + random.nextInt(500), finishedBelow);
+      if (memory.recall(id) == null) {
+        memory.remember(id, counted(id.number()));
+        decided.add(id);
+      }
+      if (random.nextInt(500) == 0) {
+        byte[] encoded = memory.encode();
+        memory = random.nextBoolean() ? memory : new DedupTable(capacity);
+        memory.absorb(encoded);
+      }
+      if (!decided.isEmpty()) {
+        ChangeId old = decided.get(Math.max(0, decided.size() - 1 - random.nextInt(3000)));
+        Outcome answer = memory.recall(old);
+        if (!(answer instanceof Outcome.Forgotten)) {
+          assertThat(answer).isEqualTo(counted(old.number()));
+          remembered++;
+        }
+      }
+      assertThat(memory.heapBytes()).isLessThanOrEqualTo(capacity);
+    }
+    assertThat(remembered).isBetween(1000, 29_000);
+  }
+}

@@ -1,0 +1,161 @@
+package io.refloat.shard.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.MemoryStorage;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SalvagedCellsTest {
+  private static final StoragePath PATH = new StoragePath("file");
+  private static final int BLOCK_BYTES = 128;
+
+  private final Random random = new Random(1);
+
+  /** The gap falls on blocks, chunks, indexes of each level, filters and footers in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void whereverTheGapIsOnlyTheCellsBesideItAreLost(int runs) {
+    var values = new TreeMap<Integer, byte[]>();
+    byte[] file = {};
+    for (int run = 0; run < runs; run++) {
+      var own = new TreeMap<Integer, byte[]>();
+      for (int row = run; row < 900; row += runs) {
+        own.put(row, bytes(random.nextInt(40) == 0 ? 1_200 : random.nextInt(16, 90)));
+      }
+      values.putAll(own);
+      file = concat(file, sortedFile(own, BLOCK_BYTES));
+    }
+    String text = textOf(file);
+    var places = new TreeMap<Integer, Integer>();
+    for (var row : values.entrySet()) {
+      places.put(row.getKey(), text.indexOf(textOf(row.getValue()).substring(4, 12)));
+    }
+    assertThat(salvage(file, 0, 0, runs > 1).keySet()).isEqualTo(values.keySet());
+
+    for (int gap = file.length - 60; gap > 0; gap -= 331) {
+      Map<Integer, byte[]> left = salvage(file, gap, gap + 60, runs > 1);
+
+      for (int row : values.keySet()) {
+        if (left.containsKey(row) || Math.abs(places.getOrDefault(row, 0) - gap) > 1_600) {
+          assertThat(Arrays.equals(left.remove(row), values.get(row))).as("row %d", row).isTrue();
+        }
+      }
+      assertThat(left).isEmpty();
+    }
+  }
+
+  @Test
+  void blocksThatCompressWellAreFoundToo() {
+    var values = new TreeMap<Integer, byte[]>();
+    for (int row = 0; row < 2_000; row++) {
+      values.put(row, new byte[random.nextInt(600)]);
+    }
+    byte[] file = sortedFile(values, 4 << 10);
+
+    assertThat(salvage(file, 10, 11, false)).hasSizeBetween(1_970, 1_999);
+  }
+
+  @Test
+  void theOnlyEntryOfAnIndexIsNotTakenForItsCell() {
+    byte[] file = sortedFile(Map.of(1, bytes(50)), BLOCK_BYTES);
+
+    assertThat(salvage(file, 0, 10, false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {BLOCK_BYTES, 16 << 10})
+  void aValueThatHoldsASortedFileIsNotTakenForCells(int blockBytes) {
+    byte[] inner = sortedFile(Map.of(7, bytes(50)), BLOCK_BYTES);
+    byte[] value = concat(bytes(40), inner, bytes(2_000));
+    byte[] file = sortedFile(Map.of(1, value), blockBytes);
+
+    assertThat(salvage(file, 0, 10, false)).isEmpty();
+  }
+
+  private static String textOf(byte[] bytes) {
+    return new String(bytes, StandardCharsets.ISO_8859_1);
+  }
+
+  private static byte[] concat(byte[]... parts) {
+    var out = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(out::writeBytes);
+    return out.toByteArray();
+  }
+
+  private byte[] bytes(int count) {
+    var bytes = new byte[count];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static byte[] sortedFile(Map<Integer, byte[]> values, int blockBytes) {
+    var out = new ByteArrayOutputStream();
+    var writer =
+        new SortedFileWriter(
+            bytes ->
+                out.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()),
+            new FileLayout(blockBytes, true));
+    values.forEach(
+        (row, value) -> {
+          var in =
+              new ByteReader(ByteBuffer.allocate(4 + value.length).putInt(row).put(value).array());
+          var cell = new StoredCell();
+          cell.readRow(in, 4);
+          cell.readColumn(CellType.PUT, 1, in, 0);
+          cell.setVersion(1, 1, 1);
+          cell.readValue(in, value.length);
+          writer.add(cell);
+        });
+    writer.finish(new WriteHistorySnapshot(new Sequence(1, 1), 0, new byte[1]));
+    return out.toByteArray();
+  }
+
+  private static Map<Integer, byte[]> salvage(byte[] whole, int gap, int gapEnd, boolean ofRuns) {
+    byte[] damaged = whole.clone();
+    Arrays.fill(damaged, gap, gapEnd, (byte) 0);
+    var storage = new MemoryStorage(Environment.system());
+    try (FileWriter out = storage.createFile(PATH)) {
+      out.write(ByteBuffer.wrap(damaged));
+      out.commit();
+    }
+    FileReader file = storage.openFile(PATH);
+    var remains =
+        new ArrayList<>(
+            List.of(new FileRemains(file, 0, gap), new FileRemains(file, gapEnd, whole.length)));
+    remains.removeIf(it -> it.start() == it.end());
+    var found = new TreeMap<Integer, byte[]>();
+    for (CellCursor cursor :
+        SalvagedCells.in(PATH, remains, ofRuns, _ -> true, _ -> {}).cursors()) {
+      int last = -1;
+      for (StoredCell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        int row = ByteBuffer.wrap(cell.copyRow()).getInt();
+        if (row <= last || found.put(row, cell.copyValue()) != null) {
+          throw new AssertionError("row " + row + " comes out of order, or twice");
+        }
+        last = row;
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,133 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.protocol.Address;
+import io.refloat.server.ServerIdentity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A whole cluster inside a simulation. */
+final class SimulatedStore {
+  private static final int PORT = 7_000;
+  private static final int RACKS = 3;
+  static final long HEAP_BYTES = 256 << 20;
+
+  final Simulation simulation;
+  final MemoryStorage storage;
+  final List<Member<Coordinator>> coordinators;
+  final List<Member<StorageServer>> servers;
+  final Wiretap wiretap;
+  private final Knobs knobs;
+  private final long heapBytes;
+  private final BalancerSettings balancer;
+
+  SimulatedStore(Simulation simulation, Knobs knobs) {
+    this(simulation, knobs, HEAP_BYTES);
+  }
+
+  SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes) {
+    this(simulation, knobs, heapBytes, BalancerSettings.DEFAULT);
+  }
+
+  SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes, BalancerSettings balancer) {
+    this.balancer = balancer;
+    this.heapBytes = heapBytes;
+    this.simulation = simulation;
+    this.knobs = knobs;
+    storage = new MemoryStorage(simulation.node("storage"));
+    wiretap = new Wiretap(storage, simulation.driver());
+    coordinators = members("coordinator", knobs.coordinators(), this::startCoordinator);
+    servers = members("server", knobs.servers(), this::startServer);
+    all().forEach(Member::revive);
+  }
+
+  List<Member<?>> all() {
+    return Stream.<Member<?>>concat(coordinators.stream(), servers.stream()).toList();
+  }
+
+  Member<StorageServer> server(String host) {
+    return servers.stream().filter(server -> server.host.equals(host)).findAny().orElseThrow();
+  }
+
+  /** The member and those that share its rack. */
+  List<Member<?>> rackOf(Member<?> member) {
+    return all().stream().filter(it -> rackOf(it.host).equals(rackOf(member.host))).toList();
+  }
+
+  /** Those that believe that they are active. */
+  List<Member<Coordinator>> active() {
+    return coordinators.stream()
+        .filter(it -> it.running().filter(running -> running.status().active()).isPresent())
+        .toList();
+  }
+
+  /** The size of the files in a folder of shared storage. */
+  static long bytesIn(SharedStorage storage, String folder) {
+    return storage.list(folder, "", Integer.MAX_VALUE).stream()
+        .mapToLong(path -> storage.openFile(path).length())
+        .sum();
+  }
+
+  /** A client on the simulation's driver. */
+  RefloatClient connect(Duration timeout) {
+    SimulatedNode driver = simulation.driver();
+    var options = ClientOptions.DEFAULT.withTimeout(timeout);
+    return RefloatClient.connect(addresses(), options, driver.network(), driver);
+  }
+
+  private <T> List<Member<T>> members(
+      String role, int count, BiFunction<SimulatedNode, SharedStorage, T> launcher) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(
+            i ->
+                new Member<>(role + "-" + i, simulation, storage, knobs.storageLatency(), launcher))
+        .toList();
+  }
+
+  private Coordinator startCoordinator(SimulatedNode node, SharedStorage storage) {
+    var settings =
+        CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
+            .withTimeouts(knobs.timeouts())
+            .withShortTailBytes(knobs.shortTailBytes())
+            .withBalancer(balancer)
+            .withSnapshotEvery(knobs.snapshotEvery());
+    Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
+    // Nothing in the fault model may make one stop and wait for a human.
+    node.start("watch for a stop", () -> coordinator.stopped().join());
+    return coordinator;
+  }
+
+  private StorageServer startServer(SimulatedNode node, SharedStorage storage) {
+    var identity =
+        new ServerIdentity(node.host(), rackOf(node.host()), new Address(node.host(), PORT));
+    var settings =
+        ServerSettings.of(identity, addresses())
+            .withTimeouts(knobs.timeouts())
+            .withHeap(heapBytes)
+            .withFlush(knobs.flush())
+            .withAhead(knobs.ahead())
+            .withLease(knobs.lease());
+    return StorageServer.start(settings, node, wiretap.on(node), storage);
+  }
+
+  List<Address> addresses() {
+    return coordinators.stream().map(member -> new Address(member.host, PORT)).toList();
+  }
+
+  private static String rackOf(String host) {
+    return "rack-" + Integer.parseInt(host.substring(host.indexOf('-') + 1)) % RACKS;
+  }
+}

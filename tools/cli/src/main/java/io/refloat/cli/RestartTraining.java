@@ -1,0 +1,61 @@
+package io.refloat.cli;
+
+import io.refloat.fileservice.catalog.CatalogNode;
+import io.refloat.fileservice.catalog.CatalogSettings;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.Layout;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.protocol.Address;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The part of the {@link AotTrainingRun} in which nodes start on used disks and find their peers
+ * away. After a loss of power every process does that at once, and nobody is served until they
+ * have.
+ */
+final class RestartTraining {
+  private static final int SNAPSHOT_EVERY = 4;
+  private static final int CHANGES = 10;
+
+  private RestartTraining() {}
+
+  /** Uses the storage of a running cluster, and makes a catalog of its own in {@code folder}. */
+  static void play(Layout running, Path folder) throws IOException, InterruptedException {
+    fenceAnOpenLog(running);
+    List<Address> members =
+        LocalCluster.openOrCreate(folder, new ClusterShape(3, 0, 3, 0)).layout().catalog();
+    for (int life = 0; life < 2; life++) {
+      try (var storage = FileService.connect(members)) {
+        List<CatalogNode> nodes = members.stream().map(it -> start(it, members, folder)).toList();
+        for (int change = 0; change < CHANGES; change++) {
+          storage.advanceGeneration("counter", storage.generation("counter"));
+          if (change == CHANGES / 2) {
+            // So that it has something to copy when it returns.
+            nodes.getLast().close();
+          }
+        }
+        nodes.forEach(CatalogNode::close);
+      }
+    }
+  }
+
+  private static CatalogNode start(Address member, List<Address> members, Path folder) {
+    Path disk = folder.resolve("member-" + member.port());
+    return CatalogNode.start(
+        new CatalogSettings(member, members, disk).withSnapshotEvery(SNAPSHOT_EVERY));
+  }
+
+  private static void fenceAnOpenLog(Layout running) {
+    var path = new StoragePath("rehearsal");
+    try (var storage = FileService.connect(running.catalog());
+        LogWriter writer = storage.createLog(path)) {
+      writer.append(new byte[1]).join();
+      storage.fenceLog(path);
+    }
+  }
+}

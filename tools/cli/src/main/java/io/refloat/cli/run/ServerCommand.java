@@ -1,0 +1,151 @@
+package io.refloat.cli.run;
+
+import io.refloat.cli.frame.StorageOption;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.LingerPolicy;
+import io.refloat.server.ServerIdentity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.server.maintenance.FlushThresholds;
+import io.refloat.storage.SharedStorage;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code refloat run server}. */
+@Command(
+    name = "server",
+    description =
+        "Run a storage server, which hosts shards. It sizes its memory by the JVM's heap.",
+    footer =
+        "refloat run server --name s1 --rack r1 --listen 10.0.1.1:7400"
+            + " --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300")
+final class ServerCommand extends NodeCommand {
+  @Mixin private StorageOption shared;
+  @Mixin private ClusterIdOption clusterId;
+
+  @Mixin private CoordinatorsOption coordinators;
+
+  /**
+   * The lease is off by default. It saves most reads their round trips to storage: with 50 ms, 64
+   * threads got 45,000 to 47,000 rows a second against 20,000 to 21,000, and one get took 0.4 ms
+   * against 1.2. It is off because a server whose clocks stood still would return overwritten
+   * values. Turn it on only for machines that are never suspended. See
+   * journal/bug-suspended-server-reads-stale.md.
+   */
+  @Option(
+      names = "--lease-ms",
+      paramLabel = "N",
+      description =
+          "How long reads are answered after an append, and so how long the next owner of a shard"
+              + " waits. 0 confirms every read with storage and trusts no clock. Give more, such as"
+              + " 50, only if this machine is never suspended and its clock never stands still:"
+              + " it could then return overwritten values. Default: 0.")
+  private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
+
+  @Option(
+      names = "--gather-ms",
+      paramLabel = "N",
+      description =
+          "The longest that small writes wait to share an append, when several clients have hundreds"
+              + " of requests outstanding. Each client calls about this often, so more saves"
+              + " processor time at both ends. From 0 to 60. Default: 30.")
+  private long gatherMillis = LingerPolicy.LONGEST_GAP.toMillis();
+
+  @Option(
+      names = "--flush-memory-mb",
+      paramLabel = "N",
+      description =
+          "Flush when the memory tables take this much, and refuse writes at a third more."
+              + " Default: 30%% of the heap.")
+  private @Nullable Integer flushMemoryMib;
+
+  @Option(
+      names = "--flush-log-mb",
+      paramLabel = "N",
+      description =
+          "Flush when the log is this long, and refuse writes at twice that."
+              + " Default: the size of the heap, at most 2048, and less when storage is nearly full.")
+  private @Nullable Integer flushLogMib;
+
+  @Option(
+      names = "--flush-shard-mb",
+      paramLabel = "N",
+      description =
+          "Flush a shard that has this much in the log, and refuse its writes at four times that."
+              + " Default: a sixteenth of the heap, at most 64.")
+  private @Nullable Integer flushShardMib;
+
+  @Option(
+      names = "--flush-age-s",
+      paramLabel = "N",
+      description =
+          "Flush a shard whose oldest unflushed edit is this old, or up to a quarter older. Default: 1800.")
+  private @Nullable Integer flushAgeSeconds;
+
+  @Option(
+      names = "--split-ahead-kb",
+      paramLabel = "N",
+      description =
+          "Split the log ahead of a death when it has grown this much in one interval, half this"
+              + " much in two, and so on. A flood of writes may leave eight times this unsplit."
+              + " 0 leaves it all for the recovery. Default: 8192.")
+  private int splitAheadKib = (int) (CheckpointPolicy.DEFAULT.bytes() >> 10);
+
+  @Option(
+      names = "--split-ahead-interval-ms",
+      paramLabel = "N",
+      description = "The least time between two rounds of splitting ahead. Default: 1000.")
+  private long splitAheadMillis = CheckpointPolicy.DEFAULT.interval().toMillis();
+
+  @Override
+  void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
+    network.useControlLoopFor(coordinators.all);
+    // On fewer, a second set of threads only adds hand-offs.
+    if (Runtime.getRuntime().availableProcessors() > 2) {
+      network.usePortLoops();
+    }
+    ServerSettings settings = settings();
+    network.offerToRelayAt(settings.identity().advertised());
+    SharedStorage storage =
+        clusterId.check(
+            process.own(shared.connect(timeouts.get(), network, process.environment())));
+    process.own(StorageServer.start(settings, process.environment(), network, storage));
+  }
+
+  @Override
+  void check() {
+    shared.check();
+    var _ = settings();
+  }
+
+  private ServerSettings settings() {
+    var usual =
+        ServerSettings.of(new ServerIdentity(name, rack, listen, advertised()), coordinators.all);
+    if (flushMemoryMib != null) {
+      // Whoever sizes the memory tables also chooses the slack of a small heap.
+      usual = usual.withHeap(Runtime.getRuntime().maxMemory());
+    }
+    FlushThresholds flush = usual.flush();
+    return usual
+        .withTimeouts(timeouts.get())
+        .withLease(Duration.ofMillis(leaseMillis))
+        .withGather(Duration.ofMillis(gatherMillis))
+        .withAhead(
+            new CheckpointPolicy((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
+        .withFlush(
+            new FlushThresholds(
+                bytes(flushMemoryMib, flush.memoryBytes()),
+                bytes(flushLogMib, flush.logBytes()),
+                bytes(flushShardMib, flush.shardBytes()),
+                flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds),
+                flushLogMib != null));
+  }
+
+  private static long bytes(@Nullable Integer mib, long otherwise) {
+    return mib == null ? otherwise : (long) mib << 20;
+  }
+}

@@ -1,0 +1,150 @@
+package io.refloat.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.refloat.protocol.GrpcNetwork;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules between modules. It lives here because only this module sees them all. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.refloat");
+
+  /** Clocks, timed waits, threads and randomness that do not come from the Environment. */
+  private static final Pattern UNREPEATABLE =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.lang\\.Thread\\.(<init>|sleep|of\\w+|startVirtualThread)\\(.*",
+              "java\\.lang\\.Thread\\.join\\(.+\\)",
+              "java\\.security\\.SecureRandom\\..*",
+              "com\\.google\\.common\\.util\\.concurrent\\.RateLimiter\\..*",
+              "java\\.lang\\.Object\\.wait\\(.*",
+              "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom)\\..*",
+              "java\\.util\\.concurrent\\.(?!TimeUnit).*\\(.*TimeUnit\\)",
+              "java\\.util\\.concurrent\\.locks\\.\\w+\\.(parkNanos|awaitNanos)\\(.*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\([^,]*\\)",
+              "java\\.util\\.\\w*Random\\.<init>\\(\\)",
+              "java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)\\(\\)",
+              ".*\\.parallel(Stream|Sort)?\\(.*"));
+
+  @ParameterizedTest(name = "{0} knows only: {1}")
+  @CsvSource({
+    "environment,  environment",
+    "storage,      environment",
+    "protocol,     environment",
+    "simulation,   environment protocol",
+    "fileservice,  environment storage protocol",
+    "procedure,    environment storage",
+    "shard,        environment storage",
+    "client,       environment protocol",
+    "coordinator,  environment storage protocol procedure",
+    "server,       environment storage protocol shard",
+    "monitoring,   environment protocol",
+    "console,      environment protocol monitoring",
+    "localcluster, environment storage protocol",
+  })
+  void dependenciesPointOneWay(String module, String known) {
+    String[] allowed =
+        Stream.of((module + " " + known).split(" "))
+            .map(name -> "io.refloat." + name + "..")
+            .toArray(String[]::new);
+    classes()
+        .that()
+        .resideInAPackage("io.refloat." + module + "..")
+        .should()
+        .onlyDependOnClassesThat(
+            resideInAnyPackage(allowed)
+                .or(DescribedPredicate.not(resideInAPackage("io.refloat.."))))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("io.refloat.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void theFileServicesPackagesFormNoCycle() {
+    slices().matching("io.refloat.fileservice.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void onlyOneClassBuildsChannelsAndServers() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(Pattern.quote(GrpcNetwork.class.getName()) + ".*")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.grpc\\..*(Channel|Server)Builder")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void whatTheSimulationRunsTakesTimeThreadsAndRandomnessFromItsEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.refloat.storage..",
+            "io.refloat.procedure..",
+            "io.refloat.shard..",
+            "io.refloat.client..",
+            "io.refloat.coordinator..",
+            "io.refloat.server..",
+            "io.refloat.fileservice..")
+        // Ratis and its files are outside the simulation, and so is the loading of a snapshot.
+        .and()
+        .resideOutsideOfPackages("..catalog.raft", "..catalog.disk")
+        .and()
+        .doNotHaveFullyQualifiedName("io.refloat.fileservice.catalog.state.Namespace")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it cannot be repeated from a seed",
+                access -> UNREPEATABLE.matcher(access.getTarget().getFullName()).matches()))
+        .check(PRODUCT);
+  }
+
+  /** This module's dependencies are the class path of every node and command. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "org/apache/hadoop",
+        "io/refloat/hdfs",
+        "site/ycsb",
+        "io/refloat/ycsb",
+        "com/google/bigtable",
+        "io/refloat/gateway"
+      })
+  void addOnsAreNotOnTheCommonClassPath(String folder) {
+    assertThat(getClass().getClassLoader().getResource(folder)).isNull();
+    assertThat(getClass().getClassLoader().getResource("org/apache/ratis")).isNotNull();
+  }
+
+  @Test
+  void packagesAreNamedForTheirSubject() {
+    noClasses()
+        .should()
+        .resideInAnyPackage("..util..", "..common..", "..impl..", "..manager..")
+        .check(PRODUCT);
+  }
+}

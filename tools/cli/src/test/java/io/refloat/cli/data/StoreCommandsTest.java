@@ -1,0 +1,420 @@
+package io.refloat.cli.data;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.Invocation;
+import io.refloat.client.Cell;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import io.refloat.client.Table;
+import io.refloat.localcluster.LocalCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands for data and operations, on one real cluster. Each test has a table of its own. */
+class StoreCommandsTest {
+  @TempDir static Path folder;
+
+  @BeforeAll
+  static void up() {
+    succeed("cluster up --racks 3 --servers 3 --file-nodes 3 --coordinators 1");
+  }
+
+  @AfterAll
+  static void down() throws InterruptedException {
+    LocalCluster.killStrays(folder);
+  }
+
+  @Test
+  void cellsArePutReadCountedAndDeleted() throws IOException {
+    succeed("table create cells --family m,versions=2 --family t");
+    for (String value : List.of("one", "two", "three")) {
+      succeed("put cells row m:q " + value);
+    }
+    assertThat(succeed("get cells row --versions 9 --json").json().findValuesAsText("value"))
+        .containsExactly("three", "two");
+    fail("put cells row m:q four --if-value two", "condition was not met");
+    succeed("put cells row m:q four --if-value three");
+    assertThat(succeed("increment cells row t:n 5").out()).isEqualToIgnoringNewLines("5");
+    assertThat(succeed("increment cells row t:n -7").out()).isEqualToIgnoringNewLines("-2");
+
+    succeed("delete cells row t");
+    assertThat(succeed("get cells row --tsv").out()).isEqualTo("row\tm:q\tfour\n");
+    succeed("delete cells row");
+    assertThat(succeed("get cells row --json").json()).isEmpty();
+  }
+
+  @Test
+  void whatWasImportedIsScannedBackThroughOperationsAndARestartOfEverything() throws IOException {
+    succeed("table create bulk --family m --shards 4");
+    String cells =
+        IntStream.range(0, 30_000)
+            .mapToObj(i -> "%08x\tm:é\\t\t%d\\\\\n".formatted(i * 143_165L, i))
+            .collect(joining());
+    assertThat(importInto("bulk", "00000000\tm:é\\t\tolder\n" + cells).exitCode()).isZero();
+
+    succeed("shard split bulk 2");
+    succeed("shard merge bulk 9");
+    String owner = shards("bulk").get(0).get("server").asText();
+    succeed("shard move bulk 0 " + (owner.equals("server-1") ? "server-2" : "server-1"));
+    assertThat(shards("bulk").findValuesAsText("start"))
+        .containsExactly("", "2", "40000000", "80000000");
+    assertThat(shards("bulk").get(0).get("server").asText()).isNotEqualTo(owner);
+
+    succeed("cluster down");
+    fail("scan bulk", "is down");
+    succeed("cluster up");
+    assertThat(succeed("scan bulk --tsv").out()).isEqualTo(cells);
+    assertThat(succeed("scan bulk --tsv --prefix 2 --limit 3").out())
+        .hasLineCount(3)
+        .startsWith("2");
+  }
+
+  @Test
+  void theKeyThatShardListPrintsNamesThatShard() throws IOException {
+    Path splits = Files.writeString(folder.resolve("splits"), "\\x01\nA\n\\x80\n\\xf0\n");
+    succeed("table create binary --family m --splits " + splits);
+
+    succeed("shard merge binary \\x01");
+    succeed("shard split binary \\xc0");
+    String owner = shards("binary").get(2).get("server").asText();
+    succeed("shard move binary \\x80 " + (owner.equals("server-1") ? "server-2" : "server-1"));
+
+    assertThat(shards("binary").findValuesAsText("start"))
+        .containsExactly("", "\\x01", "\\x80", "\\xc0", "\\xf0");
+    assertThat(shards("binary").get(2).get("server").asText()).isNotEqualTo(owner);
+    fail("shard split binary a\\b", "a backslash must begin");
+  }
+
+  @Test
+  void theKeyAndColumnThatScanPrintsNameThatCell() {
+    succeed("table create pasted --family m");
+    String cell = "é\\\\\tm:\\xff\tv\n";
+    assertThat(importInto("pasted", cell).exitCode()).isZero();
+
+    assertThat(succeed("get pasted é\\\\ --column m:\\xff --tsv").out()).isEqualTo(cell);
+    assertThat(succeed("scan pasted --prefix é\\\\ --tsv").out()).isEqualTo(cell);
+    assertThat(succeed("scan pasted --start é\\\\ --end \\xff --tsv").out()).isEqualTo(cell);
+    succeed("delete pasted é\\\\ m:\\xff");
+    assertThat(succeed("scan pasted --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps() {
+    succeed("table create original --family m,versions=3");
+    for (String value : List.of("oldest", "middle", "newest")) {
+      succeed("put original row m:q " + value);
+    }
+    succeed("table create copy --family m,versions=3");
+
+    assertThat(importInto("copy", succeed("scan original --tsv --versions 3").out()).exitCode())
+        .isZero();
+
+    assertThat(succeed("scan copy --tsv").out()).isEqualTo("row\tm:q\tnewest\n");
+    assertThat(succeed("scan copy --versions 3").out())
+        .isEqualTo(succeed("scan original --versions 3").out());
+    for (String bad : List.of("5", "@", "@-5", "@" + "9".repeat(19), "@5\t@6")) {
+      assertThat(importInto("copy", "a\tm:q\tv\t" + bad + "\n").err())
+          .contains("nothing was imported");
+    }
+  }
+
+  @Test
+  void theExportThatTheHelpShowsKeepsEveryVersionAndTimestamp() {
+    succeed("table create stamped --family m,versions=" + Integer.MAX_VALUE);
+    String cells = "row\tm:q\tnew\t@9\nrow\tm:q\told\t@7\n";
+    assertThat(importInto("stamped", cells).exitCode()).isZero();
+    String help = succeed("scan --help").out();
+
+    String options = help.substring(help.lastIndexOf("--tsv"), help.indexOf(" > cells.tsv"));
+
+    assertThat(succeed("scan stamped " + options).out()).isEqualTo(cells);
+    assertThat(succeed("scan stamped --tsv --versions 1").out()).isEqualTo("row\tm:q\tnew\t@9\n");
+  }
+
+  @Test
+  void aPutAtItsMillisecondReplacesTheCopyOfAVersionOnlyIfAServerStampedIt() {
+    succeed("table create source --family m,versions=3");
+    succeed("table create target --family m,versions=3");
+    succeed("put source servers m:q old");
+    assertThat(importInto("source", "clients\tm:q\told\t@1500\n").exitCode()).isZero();
+    String export = succeed("scan source --tsv --versions 3").out();
+    assertThat(importInto("target", export).exitCode()).isZero();
+    assertThat(succeed("scan target --tsv --versions 3").out()).isEqualTo(export);
+
+    try (var client =
+        RefloatClient.connect(
+            LocalCluster.open(folder).layout().coordinators(), ClientOptions.DEFAULT)) {
+      Table target = client.table("target");
+      for (Row row : target.scan(Scan.all())) {
+        Cell cell = row.cells().getFirst();
+        long shown = cell.timestampMicros() / 1_000 * 1_000;
+        target.write(
+            RowChange.of(row.key()).putInPlace("m", cell.qualifier(), shown, copyFromUtf8("new")));
+      }
+    }
+
+    assertThat(succeed("scan target --tsv").out())
+        .isEqualTo("clients\tm:q\told\nservers\tm:q\tnew\n");
+    for (String bad : List.of("@s", "@5ss", "@-5s", "5s")) {
+      assertThat(importInto("target", "a\tm:q\tv\t" + bad + "\n").err())
+          .contains("nothing was imported");
+    }
+  }
+
+  @Test
+  void anInputThatWasCutOffWithinALineIsRefused() {
+    succeed("table create cut --family m");
+    for (String last : List.of("b\tm:q\tval", "b\tm:q\tvalue\t@17", "b\tm:q\tvalue\r")) {
+      assertThat(importInto("cut", "a\tm:q\tvalue\t@1700\n" + last).err())
+          .contains("line 2", "cut off", "nothing was imported");
+    }
+    assertThat(succeed("scan cut --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void keysAndValuesThatLookLikeOptionsAreStoredAsTheyAreOrRefused() {
+    succeed("table create dashes --family m");
+    for (String word : List.of("-hQ3xZk9", "-h", "--help", "-h=true")) {
+      fail("put dashes " + word + " m:q v", "--help");
+      fail("put dashes row m:q " + word, "--help");
+      fail("delete dashes " + word, "--help");
+    }
+    assertThat(succeed("scan dashes --tsv").out()).isEmpty();
+
+    for (String word : List.of("-h", "-hQ", "--", "@pom.xml", "${user.home}", "\"a\"", "_NULL_")) {
+      var put =
+          Invocation.inProcess("put", "--cluster=" + folder, "--", "dashes", "row", "m:q", word);
+      assertThat(put.exitCode()).as(put.err()).isZero();
+      assertThat(succeed("get dashes row --tsv").out()).isEqualTo("row\tm:q\t" + word + "\n");
+      assertThat(refloat("put dashes other m:q v --if-value=" + word).exitCode())
+          .as(word)
+          .isNotZero();
+    }
+  }
+
+  @Test
+  void anyMemberOfTheCatalogLeadsStatusToItsLeader() {
+    var layout = LocalCluster.open(folder).layout();
+    for (var member : layout.catalog()) {
+      var status =
+          Invocation.inProcess(
+              "status", "--cluster=" + layout.coordinators().getFirst(), "--catalog=" + member);
+      assertThat(status.out()).contains("file-node-1").doesNotContain("No leader");
+    }
+  }
+
+  @Test
+  void aColumnThatTakesSeveralRepliesIsPrintedAsItWasImported() {
+    succeed("table create deep --family m,versions=6");
+    String cells =
+        IntStream.of(5, 4, 3, 2, 1, 0)
+                .mapToObj(i -> "row\tm:q\t%s\t@%d\n".formatted("v".repeat(600_000), i))
+                .collect(joining())
+            + "row\tm:z\tv\t@7\n";
+    assertThat(importInto("deep", cells).exitCode()).isZero();
+
+    for (String how : List.of("scan deep", "scan deep --in-pieces", "get deep row")) {
+      assertThat(succeed(how + " --tsv --versions 6").out().equals(cells)).as(how).isTrue();
+    }
+  }
+
+  @Test
+  void aRowFarLargerThanOneReplyIsScannedWhole() {
+    succeed("table create wide --family m");
+    String cells =
+        IntStream.range(0, 80_000)
+            .mapToObj(i -> "row\tm:%08d\t%s\n".formatted(i, "v".repeat(1_000)))
+            .collect(joining());
+    assertThat(importInto("wide", cells).exitCode()).isZero();
+    assertThat(succeed("scan wide --tsv").out().equals(cells)).isTrue();
+    assertThat(succeed("get wide row --column m:00054321").out()).hasLineCount(1);
+  }
+
+  @Test
+  void aWideRowThatChangesWhileItIsPrintedIsOfOneInstant() {
+    succeed("table create torn --family m");
+    var coordinators = LocalCluster.open(folder).layout().coordinators();
+    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
+      Consumer<String> setBoth =
+          letter ->
+              client
+                  .table("torn")
+                  .write(
+                      RowChange.of("row")
+                          .put("m", "1", letter.repeat(1_100_000))
+                          .put("m", "2", letter));
+      setBoth.accept("A");
+
+      var get =
+          Invocation.interruptedBy(
+              () -> setBoth.accept("B"), "get", "torn", "row", "--tsv", "--cluster=" + folder);
+
+      assertThat(get.exitCode()).isZero();
+      assertThat(get.out().lines().map(line -> line.charAt(line.length() - 1)))
+          .containsExactly('A', 'A');
+    }
+  }
+
+  @Test
+  void aBadRequestGetsOneClearLineAndChangesNothing() throws IOException {
+    succeed("table create strict --family m --shards 2");
+    succeed("put strict row m:text hello");
+    // The coordinator hears of the put's bytes only with a later heartbeat.
+    JsonNode before = shards("strict");
+    while (before.get(1).get("unflushed_bytes").asLong() == 0) {
+      before = shards("strict");
+    }
+
+    fail("put nowhere row m:q v", "no table 'nowhere'");
+    fail("put strict row x:q v", "family");
+    fail("put strict row m v", "FAMILY:QUALIFIER");
+    fail("put strict " + "k".repeat(5_000) + " m:q v", "at most 4096 bytes");
+    fail("increment strict row m:text 1", "counter");
+    fail("table create strict --family m", "already exists");
+    fail("table create ../up --family m", "name");
+    fail("table drop strict", "--yes");
+    fail("shard split strict 80000000", "already starts");
+    fail("shard merge strict ff", "last");
+    fail("shard move strict 0 server-9", "server-9");
+    fail("op show 987654321", "987654321");
+    for (String bad : List.of("b\tm:q", "b\tx:q\tv", "b\tm\tv", "\tm:q\tv", "b\tm:q\t\\z")) {
+      assertThat(importInto("strict", "a\tm:q\tv\n" + bad + "\n").err())
+          .hasLineCount(1)
+          .contains("line 2", "nothing was imported");
+    }
+
+    assertThat(succeed("scan strict --tsv").out()).isEqualTo("row\tm:text\thello\n");
+    assertThat(shards("strict")).isEqualTo(before);
+  }
+
+  /** Hazard 8: a table or family is created again under its old name. */
+  @Test
+  void whatWasDroppedDoesNotComeBackWithItsName() {
+    succeed("table create again --family a --family b");
+    succeed("put again row a:q kept");
+    succeed("put again row b:q dropped");
+    succeed("table alter again --drop-family b --yes");
+    succeed("table alter again --family b,age=7d");
+    assertThat(succeed("table list").out()).contains("a b,age=7d");
+    assertThat(succeed("scan again --tsv").out()).isEqualTo("row\ta:q\tkept\n");
+
+    succeed("table drop again --yes");
+    succeed("table create again --family a");
+    assertThat(succeed("scan again --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void aQueuedAlterationDoesNotUndoTheOneBeforeIt() {
+    succeed("table create altered --family kept,age=30s");
+    String hold = succeed("table hold altered --no-wait").out().strip();
+    succeed("table alter altered --family kept,age=9d --no-wait");
+    String last = succeed("table alter altered --family kept,versions=5 --no-wait").out().strip();
+
+    succeed("op cancel " + hold);
+    succeed("op wait " + last);
+    assertThat(succeed("table list").out()).contains("kept,versions=5,age=9d");
+  }
+
+  @Test
+  void aQueuedOperationSaysWhatItWaitsForAndGoesOnWhenThatIsCancelled() throws IOException {
+    succeed("table create held --family m");
+    String hold = succeed("table hold held --no-wait").out().strip();
+    String split = succeed("shard split held k --no-wait --token once").out().strip();
+    assertThat(succeed("shard split held k --no-wait --token once").out().strip()).isEqualTo(split);
+    assertThat(succeed("op show " + split).out()).contains("queued", "held by operation " + hold);
+    fail("shard split held z --deadline 100ms", "rolled back");
+
+    succeed("op cancel " + hold);
+    succeed("op wait " + split);
+    fail("op wait " + hold, "rolled back");
+    fail("op cancel " + split, "past the point");
+    assertThat(succeed("op list --json").json().findValuesAsText("state"))
+        .contains("completed", "rolled_back");
+  }
+
+  @Test
+  void theExampleInTheReadmeRuns() throws Exception {
+    Path example = Path.of("../../examples/Hello.java");
+    assertThat(Files.readString(Path.of("../../README.md"))).contains(Files.readString(example));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String address = LocalCluster.open(folder).layout().coordinators().getFirst().toString();
+    Process hello =
+        new ProcessBuilder(
+                java, "-cp", System.getProperty("java.class.path"), example.toString(), address)
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(hello.getInputStream().readAllBytes(), UTF_8))
+        .contains("host-1 0.93", "host-2 0.12", "run number 1")
+        .doesNotContain("DEBUG");
+  }
+
+  @Test
+  void aServerIsDrainedAndTheBalancerIsSwitchedOffAndOn() throws IOException {
+    succeed("table create drained --family m --shards 6");
+    succeed("server drain server-1");
+    assertThat(shards("drained").findValuesAsText("server")).doesNotContain("server-1");
+    assertThat(succeed("status").out()).containsPattern("server-1 .* live, drained");
+    assertThat(succeed("op list").out()).contains("cluster (drain)");
+    fail("shard move drained 0 server-1", "is drained");
+    fail("server drain nobody", "no live server");
+    succeed("server undrain server-1");
+    succeed("shard move drained 0 server-1");
+
+    succeed("auto off balance");
+    assertThat(succeed("auto status --json").json().findValuesAsText("on"))
+        .containsExactly("false", "true", "true");
+    fail("auto off everything", "none of");
+    succeed("auto on balance");
+  }
+
+  private static JsonNode shards(String table) throws IOException {
+    return succeed("shard list " + table + " --json").json();
+  }
+
+  private static Invocation importInto(String table, String lines) {
+    InputStream before = System.in;
+    System.setIn(new ByteArrayInputStream(lines.getBytes(UTF_8)));
+    try {
+      return refloat("import " + table);
+    } finally {
+      System.setIn(before);
+    }
+  }
+
+  private static Invocation succeed(String command) {
+    Invocation invocation = refloat(command);
+    assertThat(invocation.exitCode()).as("%s: %s", command, invocation.err()).isZero();
+    return invocation;
+  }
+
+  private static void fail(String command, String saying) {
+    Invocation invocation = refloat(command);
+    assertThat(invocation.exitCode()).as(command).isNotZero();
+    assertThat(invocation.err()).as(command).hasLineCount(1).contains(saying);
+  }
+
+  private static Invocation refloat(String command) {
+    return Invocation.inProcess(
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("--cluster", folder.toString()))
+            .toArray(String[]::new));
+  }
+}
