@@ -67,7 +67,8 @@ test_everything() {
   check_planted
   scripts/install-bigtable-clients & # mostly waits for downloads, so the build goes on beside it
   local installing=$!
-  maven --threads 4 verify -DskipTests
+  lint
+  maven --threads 4 package -DskipTests
   wait $installing
   maven --quiet "${JARS[@]}" # so that the lanes find them all made, and write none
   if (($# == 1)); then run_lane "$1"; else run_lanes; fi
