@@ -26,7 +26,7 @@ class SharedPortTest {
    * Every thread of the port is at work for some client here. With no TLS, none is known as one.
    */
   @Test
-  @KnownBug("K29")
+  @KnownBug(id = "K29", failsWith = "DEADLINE_EXCEEDED")
   void aHeartbeatDoesNotWaitForWhatClientsAskOfTheSamePort() throws Exception {
     int threads = Iterables.size(EventLoops.Port.GROUP);
     var busy = new Semaphore(0);

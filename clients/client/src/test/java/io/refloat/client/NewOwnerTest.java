@@ -170,7 +170,7 @@ class NewOwnerTest {
 
   /** More arrives during each of those calls than the server's credit lets be in flight. */
   @Test
-  @KnownBug("T1")
+  @KnownBug(id = "T1", failsWith = "Expecting all elements of")
   void soIsOneOfLargerValues() {
     assertThatABacklogIsAnsweredInTime("v".repeat(4_000));
   }

@@ -151,7 +151,7 @@ class AbandonedAttemptTest {
 
   /** The gateway cannot tell such an attempt from a new call. */
   @Test
-  @KnownBug("K18")
+  @KnownBug(id = "K18", failsWith = "were not expected: [\"delete\"]")
   void anAttemptThatTheNetworkHeldUpIsNotAppliedAfterItsRetry() {
     run(
         (simulation, store, gateway) -> {

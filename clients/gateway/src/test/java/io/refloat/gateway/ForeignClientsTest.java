@@ -13,7 +13,7 @@ class ForeignClientsTest {
   }
 
   @Test
-  @KnownBug("G10")
+  @KnownBug(id = "G10", failsWith = "reversed")
   void reversedAndEmptyScansThroughTheHBaseApiAreRightOrRefused() throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "odd-scans")) {
       client.awaitSuccess();

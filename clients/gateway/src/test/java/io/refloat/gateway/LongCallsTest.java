@@ -39,7 +39,7 @@ class LongCallsTest {
   }
 
   @Test
-  @KnownBug("G23")
+  @KnownBug(id = "G23", failsWith = "not to be empty")
   void andMeanwhileSaysHowFarItHasCome() {
     Simulation.run(
         1, simulation -> assertThat(scanThroughEmptyPages(simulation).responses).isNotEmpty());
@@ -72,7 +72,7 @@ class LongCallsTest {
 
   /** Entries for a row each need a few round trips together. */
   @Test
-  @KnownBug("G24")
+  @KnownBug(id = "G24", failsWith = "to be true but was false")
   void aBatchForOneRowEndsWithinADeadlineThatIsAmpleForOtherBatches() {
     Simulation.run(
         1,

@@ -298,7 +298,7 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug("G11")
+  @KnownBug(id = "G11", failsWith = "f:q@1500=old")
   void aPutAtTheMillisecondThatAClientStampedFinerReplacesIt() {
     assertAPutAtTheMillisecondShownReplaces(row -> write(row, set("f", "q", 1_500, "old")));
   }
@@ -357,7 +357,7 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug("G6")
+  @KnownBug(id = "G6", failsWith = "condition selects are too large")
   void aPredicateThatNamesASmallCellOfALargeRowByAPatternIsAnswered() {
     assertTheLockOfALargeRowIsTaken(FILTERS.qualifier().regex("lock.*"));
   }
@@ -397,7 +397,7 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug("G6")
+  @KnownBug(id = "G6", failsWith = "at most 100000 mutations")
   void aFewOfVeryManyVersionsCanBeDeleted() {
     for (long part = 0; part < 11; part++) {
       Mutation versions = Mutation.create();

@@ -84,7 +84,7 @@ class HdfsCutLinksTest {
   }
 
   @Test
-  @KnownBug("E26")
+  @KnownBug(id = "E26", failsWith = "[an end of the first link is avoided]")
   void aCutLinkStaysAvoidedWhenAnotherIsFound(@TempDir Path disks) throws Exception {
     List<String> names = List.of("a1", "a2", "b1", "c1");
     try (var hdfs = new TestHdfs(disks, names, OFFERS_ANY, WAITS_AT_A_CUT);
@@ -101,7 +101,7 @@ class HdfsCutLinksTest {
 
   /** Two DataNodes with the advised timeout, as when the third is dead. */
   @Test
-  @KnownBug("E40")
+  @KnownBug(id = "E40", failsWith = "stays on the DataNodes that it began on")
   void aSegmentWaitsForADiskThatItCannotDoWithout(@TempDir Path disks) throws Exception {
     try (var hdfs = new TestHdfs(disks, List.of("a1", "b1"), OFFERS_ANY);
         HdfsTree tree = hdfs.tree()) {

@@ -349,7 +349,7 @@ class HdfsRestartTest {
 
   /** The sound copies are out of reach, and nothing shows that the clock was set back. */
   @Test
-  @KnownBug("E22")
+  @KnownBug(id = "E22", failsWith = "Expecting code to raise a throwable")
   void aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay() throws IOException {
     Crashed crashed = Crashed.inItsFirstSegment("clock-alone");
     List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);

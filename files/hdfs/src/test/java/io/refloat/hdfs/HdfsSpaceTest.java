@@ -97,7 +97,7 @@ class HdfsSpaceTest {
 
   /** Three volumes that each have only what they keep back. */
   @Test
-  @KnownBug("E19")
+  @KnownBug(id = "E19", failsWith = "to be true but was false")
   void aUserWhoIsToldOnlyTheSumFindsOutInTimeToo() {
     assertThat(HdfsSpace.of(3 * GIB, 300 * GIB).isFull()).isTrue();
   }

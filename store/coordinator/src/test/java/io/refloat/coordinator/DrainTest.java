@@ -108,7 +108,7 @@ class DrainTest {
   }
 
   @Test
-  @KnownBug("C35")
+  @KnownBug(id = "C35", failsWith = "[shards on the drained one]")
   void aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen() {
     SimulatedCluster.run(
         1,

@@ -194,7 +194,7 @@ class FailureDetectionTest {
 
   /** To the coordinator they look just like two that have been cut off from the file nodes. */
   @Test
-  @KnownBug("K26")
+  @KnownBug(id = "K26", failsWith = "cannot write its log")
   void twoServersOfFourWhoseLogsAFloodHoldsUpForSecondsAreNotEvicted() {
     SimulatedCluster.run(
         1,
@@ -211,7 +211,7 @@ class FailureDetectionTest {
 
   /** Until they wake, they look just like three whose machines are gone. */
   @Test
-  @KnownBug("C70")
+  @KnownBug(id = "C70", failsWith = "fell silent")
   void nobodyIsEvictedWhenMostServersPauseForNinetySeconds() {
     SimulatedCluster.run(
         1,

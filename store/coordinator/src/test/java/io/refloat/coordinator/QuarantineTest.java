@@ -116,7 +116,7 @@ class QuarantineTest {
    * below, with five servers and four deaths. So one of the two tests must fail.
    */
   @Test
-  @KnownBug("K27")
+  @KnownBug(id = "K27", failsWith = "cannot call, most of the servers")
   void evenAmongSixServersACulpritSparesTheLast() {
     SimulatedCluster.run(
         1,
@@ -142,13 +142,13 @@ class QuarantineTest {
 
   /** It looks just like the culprit for which the last server is spared. */
   @Test
-  @KnownBug("K27")
+  @KnownBug(id = "K27", failsWith = "[until 6 servers are recovered]")
   void aHarmlessShardIsBackInTimeEvenIfFiveHeirsCrashAndOnlyOneServerIsLeft() {
     aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(6, 5, false);
   }
 
   @Test
-  @KnownBug("K27")
+  @KnownBug(id = "K27", failsWith = "[until 8 servers are recovered]")
   void aHarmlessShardIsBackInTimeEvenIfSevenHeirsCrashAndOnlyOneServerIsLeft() {
     aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(8, 7, false);
   }
@@ -269,7 +269,7 @@ class QuarantineTest {
 
   /** With two servers a dead one's shards are never scattered, so none stands out. */
   @Test
-  @KnownBug("K27")
+  @KnownBug(id = "K27", failsWith = "expected: 1L but was")
   void evenWithTwoServersAShardThatKillsThemAfterItHasOpenedSoonKillsThemAlone() {
     SimulatedCluster.run(
         1,

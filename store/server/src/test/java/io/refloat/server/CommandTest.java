@@ -70,7 +70,7 @@ class CommandTest {
 
   /** Two servers may be given a table of up to 20,000. */
   @Test
-  @KnownBug("C31")
+  @KnownBug(id = "C31", failsWith = "expected: DONE but was: FAILED")
   void theLastServerOpensEveryShardOfATableThatWasAccepted() {
     Testbed.run(
         bed -> {

@@ -328,7 +328,7 @@ class UpkeepTest {
   }
 
   @Test
-  @KnownBug("S20")
+  @KnownBug(id = "S20", failsWith = "too many unflushed edits")
   void writesGoOnForAsLongAsThereIsNoCoordinator() {
     Testbed.run(
         1,

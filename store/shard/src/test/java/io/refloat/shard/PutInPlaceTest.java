@@ -121,7 +121,7 @@ class PutInPlaceTest {
   }
 
   @Test
-  @KnownBug("G12")
+  @KnownBug(id = "G12", failsWith = "were not found: [\"f:a=ab\"]")
   void itsRetryLeavesAnAppendThatWasStampedJustAboveIt() {
     Mutation ahead = inPlace("f:a", "a", milli + 2_000_000);
     shard.write("r", ahead);

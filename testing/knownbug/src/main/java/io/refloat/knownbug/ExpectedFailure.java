@@ -12,13 +12,19 @@ final class ExpectedFailure implements InvocationInterceptor {
   public void interceptTestMethod(
       Invocation<Void> body, ReflectiveInvocationContext<Method> test, ExtensionContext context)
       throws Throwable {
-    String id = test.getExecutable().getAnnotation(KnownBug.class).value();
+    KnownBug bug = test.getExecutable().getAnnotation(KnownBug.class);
+    String id = bug.id();
     try {
       body.proceed();
     } catch (TestAbortedException notRun) {
       throw notRun;
-    } catch (AssertionError | Exception expected) {
-      System.out.println("The known bug " + id + " still shows: " + expected);
+    } catch (AssertionError | Exception failure) {
+      if (!failure.toString().replaceAll("\\s+", " ").contains(bug.failsWith())) {
+        throw new AssertionError(
+            "The known bug " + id + " fails with '" + bug.failsWith() + "', but this is " + failure,
+            failure);
+      }
+      System.out.println("The known bug " + id + " still shows: " + failure);
       return;
     }
     throw new AssertionError(

@@ -111,7 +111,7 @@ class CatalogGroupTest {
 
   /** The bug shows within seconds. The long watch is for a busy machine. */
   @Test
-  @KnownBug("F14")
+  @KnownBug(id = "F14", failsWith = "[the term, at look")
   void aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut() throws InterruptedException {
     try (var catalog = LocalCatalog.started(root, 3)) {
       Address leader = catalog.leader();

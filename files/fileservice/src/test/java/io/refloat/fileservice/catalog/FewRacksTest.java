@@ -14,7 +14,7 @@ class FewRacksTest {
   @TempDir Path root;
 
   @Test
-  @KnownBug("K11")
+  @KnownBug(id = "K11", failsWith = "its disk may be an old one")
   void theCatalogBearsTheLossOfThatRackAndOneRestart() {
     try (var catalog = LocalCatalog.started(root, 5)) {
       catalog.create("file");

@@ -62,7 +62,7 @@ class MovedNodeTest extends FaultScenario {
   }
 
   @Test
-  @KnownBug("F51")
+  @KnownBug(id = "F51", failsWith = "not fulfilled within 12 seconds")
   void aNodeThatRestartsWithAnEmptyDiskDuringACutComesBack(@TempDir Path empty)
       throws ReflectiveOperationException {
     LocalFileService service = start(1, 1);

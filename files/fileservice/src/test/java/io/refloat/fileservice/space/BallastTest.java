@@ -15,7 +15,7 @@ class BallastTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("K23")
+  @KnownBug(id = "K23", failsWith = "[left for a recovery]")
   void itOutlastsAProgramThatTakesWhateverIsFreed() {
     Simulation.run(
         1,

@@ -102,7 +102,7 @@ class SnapshotsTest {
 
   /** A replay takes time for each record, so only a bound on them could keep it within 30 s. */
   @Test
-  @KnownBug("K19")
+  @KnownBug(id = "K19", failsWith = "to be less than: 5000L")
   void whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail() {
     Simulation.run(
         1,

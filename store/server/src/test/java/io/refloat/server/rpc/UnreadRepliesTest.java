@@ -28,7 +28,7 @@ class UnreadRepliesTest {
   }
 
   @Test
-  @KnownBug("K29")
+  @KnownBug(id = "K29", failsWith = "to be less than: 6S")
   void aBacklogOfUnreadRepliesHoldsUpAnotherReadNoLongerThanOneDoes() {
     anotherReadWaitsAtMost(ofSeconds(6), 4);
   }

@@ -88,7 +88,7 @@ class DedupTableTest {
   }
 
   @Test
-  @KnownBug("R3")
+  @KnownBug(id = "R3", failsWith = "but was: Forgotten")
   void aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome() {
     var memory = new DedupTable(1 << 20);
     var honest = new ChangeId(1, 5, 900 * MINUTE, 5);

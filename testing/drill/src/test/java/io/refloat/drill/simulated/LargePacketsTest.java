@@ -26,7 +26,7 @@ class LargePacketsTest {
   }
 
   @Test
-  @KnownBug("C73")
+  @KnownBug(id = "C73", failsWith = "no answer within 60000 ms")
   void aLargeWriteIsAnsweredWithinAMinute() {
     write(4_000);
   }

@@ -115,7 +115,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C63")
+  @KnownBug(id = "C63", failsWith = "expected: 7200L but was: 0L")
   void aStepOfAllClocksIsFollowedThoughCoordinatorsKeepChanging() {
     run(
         3,
@@ -138,7 +138,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C5")
+  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
   void norAreTheyIfOneOfTheNewMachinesStaysAway() {
     givesTrueTimestampsAfterAMoveIfTheseStart(0, 1);
   }
@@ -555,7 +555,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C92")
+  @KnownBug(id = "C92", failsWith = "needs the cluster's time")
   void soIsItThoughEachMarkIsSlowerStill() {
     servesThoughAMarkTakes(ofSeconds(8));
   }
@@ -577,7 +577,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C1")
+  @KnownBug(id = "C1", failsWith = "expected: 0L but was: 7")
   void aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended() {
     run(
         1,
@@ -594,7 +594,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C5")
+  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
   void halfOfTheMachinesGiveTrueTimestampsAfterAnOutage() {
     run(
         4,
@@ -608,7 +608,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C4")
+  @KnownBug(id = "C4", failsWith = "to be true but was false")
   void aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit() {
     run(
         1,
@@ -625,7 +625,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C4")
+  @KnownBug(id = "C4", failsWith = "to be false but was true")
   void anExpiredCellStaysHiddenWhenAllClocksGoBack() {
     run(
         1,
@@ -669,13 +669,13 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C95")
+  @KnownBug(id = "C95", failsWith = "[on the third machine]")
   void norDoesOneThatWasSuspendedWithOneOfItsWitnesses() {
     staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3);
   }
 
   @Test
-  @KnownBug("C95")
+  @KnownBug(id = "C95", failsWith = "[on the third machine]")
   void norDoesOneThatWasSuspendedWithBothOfItsWitnesses() {
     staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3, 4);
   }
@@ -1012,7 +1012,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C48")
+  @KnownBug(id = "C48", failsWith = "to be true but was false")
   void norDoesOneAtSixtyTimesItsRate() {
     expiresNothingEarlyAt(60);
   }
@@ -1060,7 +1060,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C91")
+  @KnownBug(id = "C91", failsWith = "to be between: [-2L, 2L]")
   void norDoThoseOfTwoOfThreeMachinesWithAServer() {
     staysTrueAfterBriefSuspensionsOfTwo(_ -> {});
   }
@@ -1085,7 +1085,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C62")
+  @KnownBug(id = "C62", failsWith = "to be true but was false")
   void withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved() {
     for (int fast : List.of(0, 1, 2)) {
       run(
@@ -1132,7 +1132,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C45")
+  @KnownBug(id = "C45", failsWith = "to be true but was false")
   void smallLeapsOfOneOfTwoMachinesDoNotAddUp() {
     run(
         2,
@@ -1346,7 +1346,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("S13")
+  @KnownBug(id = "S13", failsWith = "needs the cluster's time")
   void theLastServerServesWithNoCoordinatorThoughStorageShowsNoClock() {
     servesWithNoCoordinator(cluster -> cluster.machines.all.getLast().cutPower());
   }
@@ -1670,7 +1670,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C44")
+  @KnownBug(id = "C44", failsWith = "expected: 0L but was: -")
   void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
     run(
         3,
@@ -1683,7 +1683,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C50")
+  @KnownBug(id = "C50", failsWith = "needs the cluster's time")
   void serversGoOnThoughTheLastCoordinatorDiedAsItBeganAColdStart() {
     run(
         3,

@@ -28,20 +28,20 @@ class SlowLinkTest {
   }
 
   @Test
-  @KnownBug("C72")
+  @KnownBug(id = "C72", failsWith = "needs the cluster's time")
   void shardsServeThoughEveryOtherServerHasRestarted() {
     servesWhileOthersRestart(3, 2, ofMillis(700));
   }
 
   @Test
-  @KnownBug("C72")
+  @KnownBug(id = "C72", failsWith = "needs the cluster's time")
   void aServerThatIsJustTooFarToConfirmItsTimeLosesItsShards() {
     servesWhileOthersRestart(3, 0, ofMillis(500));
   }
 
   /** Here the slow machine has neither the active coordinator nor a shard. */
   @Test
-  @KnownBug("C83")
+  @KnownBug(id = "C83", failsWith = "needs the cluster's time")
   void aHealthyServerServesThoughItsOnlyWitnessHasJoinedOverASlowLink() {
     Simulation.run(
         1,

@@ -144,7 +144,7 @@ class StrangersTest {
 
   /** Only its servers could show it up, and it has one that is as wrong. */
   @Test
-  @KnownBug("K39")
+  @KnownBug(id = "K39", failsWith = "Expecting code to raise a throwable")
   void norWhenTheStrayAloneAnswersAndHasAServer() {
     PlainCluster.run(
         cluster -> {

@@ -84,7 +84,7 @@ class ElectionTimeoutTest {
 
   /** A candidate waits for under twice the timeout, so such members never elect anybody. */
   @Test
-  @KnownBug("K25")
+  @KnownBug(id = "K25", failsWith = "to be greater than: 6S")
   void membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat() {
     Simulation.run(
         1,

@@ -21,7 +21,7 @@ class BeyondTheModelTest {
   @TempDir Path scratch;
 
   @Test
-  @KnownBug("K34")
+  @KnownBug(id = "K34", failsWith = "Expecting code to raise a throwable")
   void twoOldDisksDoNotPassForAShorterLog() {
     RepairScenario.run(
         scratch,
@@ -54,7 +54,7 @@ class BeyondTheModelTest {
   }
 
   @Test
-  @KnownBug("K38")
+  @KnownBug(id = "K38", failsWith = "cannot read segment")
   void whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem() {
     RepairScenario.run(
         scratch,

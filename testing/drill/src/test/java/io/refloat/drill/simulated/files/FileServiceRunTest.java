@@ -28,7 +28,7 @@ class FileServiceRunTest {
   }
 
   @Test
-  @KnownBug("F60")
+  @KnownBug(id = "F60", failsWith = "an append took")
   void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
     assertThat(run(4_200_773).acknowledgedWrites()).isPositive();
   }

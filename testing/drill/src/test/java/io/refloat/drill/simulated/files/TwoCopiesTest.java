@@ -21,7 +21,7 @@ class TwoCopiesTest {
   @TempDir Path scratch;
 
   @Test
-  @KnownBug("F3")
+  @KnownBug(id = "F3", failsWith = "too few copies of segment")
   void itIsFencedThoughOneOfThemIsLostAndTheOtherHasRestarted() {
     RepairScenario.run(
         scratch,
