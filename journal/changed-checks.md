@@ -172,3 +172,5 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
+| `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | Not yet reviewed |
+| `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | Not yet reviewed |

@@ -13,6 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -75,6 +81,22 @@ public final class DrillRun {
       violations.add("%s: %s%s %s".formatted(name, seen.getFirst(), more, logs));
     }
     return findings;
+  }
+
+  /**
+   * Judges each of {@code parts} by its name, so many at once, and leaves out any that broke off.
+   */
+  public List<Drill.Findings> judgeParts(SequencedMap<String, Drill> parts, int atOnce)
+      throws InterruptedException, ExecutionException {
+    var tasks = new ArrayList<Callable<Optional<Drill.Findings>>>();
+    parts.forEach((name, drill) -> tasks.add(() -> judgePart(name, drill)));
+    var found = new ArrayList<Drill.Findings>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(makesClusters() ? atOnce : 1)) {
+      for (Future<Optional<Drill.Findings>> task : threads.invokeAll(tasks)) {
+        task.get().ifPresent(found::add);
+      }
+    }
+    return found;
   }
 
   /** False if there is only the one cluster that the user gave. */

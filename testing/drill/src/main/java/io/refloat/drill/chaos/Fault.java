@@ -4,6 +4,7 @@ import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One fault, with everything about it drawn.
@@ -18,6 +19,16 @@ public record Fault(
 
   /** A percentage of the packets from some nodes to others. */
   public record Loss(List<Node> from, List<Node> to, int percent) {
+    /** Both ways, between {@code victims} on one side, and {@code others} and the clients. */
+    public static List<Loss> around(List<Node> victims, List<Node> others, int percent) {
+      List<Node> everybody = Stream.concat(others.stream(), Stream.of(Hardware.CLIENTS)).toList();
+      return bothWays(victims, everybody, percent);
+    }
+
+    public static List<Loss> bothWays(List<Node> one, List<Node> other, int percent) {
+      return List.of(new Loss(one, other, percent), new Loss(other, one, percent));
+    }
+
     @Override
     public String toString() {
       return percent + "% from " + from + " to " + to;

@@ -1,10 +1,13 @@
 package io.refloat.drill.chaos;
 
+import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.shim.Controls;
 import io.refloat.drill.chaos.shim.Shim;
+import io.refloat.drill.stage.Stage;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +48,16 @@ public final class Hardware implements AutoCloseable {
     }
   }
 
+  /** Starts {@code cluster} afresh, since nodes that are running have not loaded the shim. */
+  public static Hardware start(DrillRun run, LocalCluster cluster, Tuning tuning)
+      throws IOException, InterruptedException {
+    cluster.down();
+    var hardware = new Hardware(cluster);
+    cluster.tune(tuning.withEnvironment(hardware.environment()));
+    cluster.up(run::progress);
+    return hardware;
+  }
+
   /** What the nodes must be started with. */
   public Map<String, String> environment() {
     return environment;
@@ -63,6 +76,25 @@ public final class Hardware implements AutoCloseable {
         .mapToObj(errno -> "the kernel refuses socket filters, with errno " + errno)
         .filter(_ -> harm.isOfLinks())
         .findFirst();
+  }
+
+  /**
+   * Drops a percentage of the packets between {@code victims} and everybody else, in place of any
+   * other fault. Returns once the victims have put that into force.
+   */
+  public void dropPackets(List<Node> victims, int percent) throws InterruptedException {
+    List<Node> others = controls.keySet().stream().filter(it -> !victims.contains(it)).toList();
+    List<Fault.Loss> losses = Fault.Loss.around(victims, others, percent);
+    suffer(List.of(new Fault(Harm.LOSSY_LINKS, victims, Duration.ZERO, losses, Duration.ZERO)));
+    Stage.await(
+        "the links of " + victims + " have changed",
+        () ->
+            obstacleTo(Harm.LOSSY_LINKS).isPresent()
+                || victims.stream().allMatch(victim -> controlsOf(victim).linksAreAsWanted()));
+    Optional<String> obstacle = obstacleTo(Harm.LOSSY_LINKS);
+    if (obstacle.isPresent()) {
+      throw new IllegalStateException("packets cannot be dropped: " + obstacle.get());
+    }
   }
 
   /** Makes every node suffer from {@code faults}, and from nothing else. */

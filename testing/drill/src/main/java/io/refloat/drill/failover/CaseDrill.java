@@ -18,7 +18,6 @@ import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ClusterStatus;
-import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import java.util.SplittableRandom;
  * still in place. Then it heals the cluster, which must become whole, and checks every answer.
  */
 record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
@@ -55,11 +53,7 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
     LocalCluster cluster = run.prepareCluster(subject.shape());
-    // Nodes that are running already have not loaded the shim.
-    cluster.down();
-    var hardware = new Hardware(cluster);
-    cluster.tune(TUNING.withEnvironment(hardware.environment()));
-    cluster.up(run::progress);
+    Hardware hardware = Hardware.start(run, cluster, TUNING);
     LoadPlan plan =
         LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND).withWritesPerRead(3).withRowBytes(400);
     var random = new SplittableRandom(run.seed());
@@ -119,7 +113,7 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
       run.pass(hold.dividedBy(2), "holding the fault, having killed " + late);
       // What still waits must be answered without the help of the healing.
       draining = Thread.ofVirtual().start(() -> stopLoad(stage));
-      draining.join(LONGEST_WAIT.plusSeconds(1));
+      draining.join(FaultCost.LONGEST_WAIT.plusSeconds(1));
     } finally {
       throttle.release();
     }
@@ -166,40 +160,18 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
 
   private CaseResult judge(
       DrillRun run, Topology topology, ClusterStatus before, ClusterStatus after, Latencies waits) {
-    List<String> evictions =
-        after.getRecoveriesList().stream()
-            .filter(recovery -> !before.getRecoveriesList().contains(recovery))
-            .map(recovery -> recovery.getServer() + ": " + recovery.getCause())
-            .toList();
-    List<Node> wronged =
+    List<Node> healthy =
         topology.withRole(Role.SERVER).stream()
             .filter(server -> !subject.excuses(server, topology))
-            .filter(server -> incarnationOf(server, before) != incarnationOf(server, after))
             .toList();
-    if (!wronged.isEmpty()) {
-      run.violations().add("healthy %s evicted, among %s".formatted(wronged, evictions));
-    }
-    if (waits.longest().compareTo(LONGEST_WAIT) > 0) {
-      run.violations().add("a request waited %.1f s".formatted(seconds(waits.longest())));
-    }
-    if (waits.failed() > 0) {
-      run.violations().add(waits.failed() + " requests failed");
-    }
+    FaultCost cost = FaultCost.judge(run.violations(), healthy, before, after, waits);
     return new CaseResult(
         subject.victim().label(),
         subject.fault().label(),
         seconds(waits.longest()),
         seconds(waits.percentile(99)),
-        wronged.size(),
-        after.getGeneration() - before.getGeneration(),
-        evictions);
-  }
-
-  private static long incarnationOf(Node server, ClusterStatus status) {
-    return status.getServersList().stream()
-        .filter(it -> it.getName().equals(server.name()))
-        .mapToLong(ServerStatus::getIncarnation)
-        .findAny()
-        .orElseThrow();
+        cost.healthyEvicted(),
+        cost.takeovers(),
+        cost.evictions());
   }
 }

@@ -3,14 +3,9 @@ package io.refloat.drill.failover;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /**
  * Runs {@code cases}, {@code atOnce} at a time, each on a cluster of its own. New requests come for
@@ -28,14 +23,9 @@ public record FailoverDrill(List<FailoverCase> cases, Duration hold, int atOnce)
 
   @Override
   public Findings run(DrillRun run) throws InterruptedException, ExecutionException {
-    var tasks = new ArrayList<Callable<Optional<Findings>>>();
-    cases.forEach(it -> tasks.add(() -> run.judgePart(it.toString(), new CaseDrill(it, hold))));
-    var found = new ArrayList<Findings>();
-    try (ExecutorService threads = Executors.newFixedThreadPool(run.makesClusters() ? atOnce : 1)) {
-      for (Future<Optional<Findings>> task : threads.invokeAll(tasks)) {
-        task.get().ifPresent(found::add);
-      }
-    }
+    var parts = new LinkedHashMap<String, Drill>();
+    cases.forEach(it -> parts.put(it.toString(), new CaseDrill(it, hold)));
+    List<Findings> found = run.judgeParts(parts, atOnce);
     List<CaseResult> rows = found.stream().map(it -> (CaseResult) it.figures()).toList();
     return new Findings(
         found.stream().mapToLong(Findings::acknowledgedWrites).sum(),

@@ -9,7 +9,6 @@ import io.refloat.localcluster.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 
 /** The columns of the table: faults of the chaos drill, each at one fixed strength. */
 public enum FaultKind {
@@ -40,7 +39,7 @@ public enum FaultKind {
   REJECTED_BY_CATALOG(Harm.REJECTED_CALLS),
   REJECTED_BY_FILE_NODES(Harm.REJECTED_CALLS);
 
-  private static final int LOSS_PERCENT = 10;
+  public static final int LOSS_PERCENT = 10;
 
   /** Too little to pass for a failed disk, which is the harder case. */
   private static final Duration SLOW_BY = Duration.ofMillis(300);
@@ -75,14 +74,14 @@ public enum FaultKind {
   }
 
   private List<Loss> losses(List<Node> victims, List<Node> others) {
-    List<Node> everybody = Stream.concat(others.stream(), Stream.of(Hardware.CLIENTS)).toList();
+
     return switch (this) {
       case KILL, PAUSE, SLOW_PROCESSOR, SLOW_DISK, STALLED_DISK, FULL_DISK -> List.of();
-      case CUT_OFF -> bothWays(victims, everybody, 100);
+      case CUT_OFF -> Loss.around(victims, others, 100);
       case CUT_INBOUND -> List.of(new Loss(others, victims, 100));
       case CUT_OUTBOUND -> List.of(new Loss(victims, others, 100));
-      case LOSSY_LINK -> bothWays(victims, everybody, LOSS_PERCENT);
-      case CUT_FROM_CLIENTS -> bothWays(victims, List.of(Hardware.CLIENTS), 100);
+      case LOSSY_LINK -> Loss.around(victims, others, LOSS_PERCENT);
+      case CUT_FROM_CLIENTS -> Loss.bothWays(victims, List.of(Hardware.CLIENTS), 100);
       case CUT_FROM_SERVERS -> cut(victims, others, Role.SERVER);
       case CUT_FROM_COORDINATORS -> cut(victims, others, Role.COORDINATOR);
       case CUT_FROM_CATALOG -> cut(victims, others, Role.CATALOG);
@@ -96,14 +95,11 @@ public enum FaultKind {
   }
 
   private static List<Loss> cut(List<Node> victims, List<Node> others, Role role) {
-    return bothWays(victims, others.stream().filter(node -> node.role() == role).toList(), 100);
+    return Loss.bothWays(
+        victims, others.stream().filter(node -> node.role() == role).toList(), 100);
   }
 
   private static List<Loss> calls(List<Node> victims, List<Node> others, Role role) {
     return cut(victims, others, role).subList(0, 1);
-  }
-
-  private static List<Loss> bothWays(List<Node> one, List<Node> other, int percent) {
-    return List.of(new Loss(one, other, percent), new Loss(other, one, percent));
   }
 }

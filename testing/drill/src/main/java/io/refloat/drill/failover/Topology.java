@@ -1,11 +1,10 @@
 package io.refloat.drill.failover;
 
+import io.refloat.drill.stage.Leaders;
 import io.refloat.drill.stage.Stage;
-import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,19 +16,13 @@ import java.util.random.RandomGenerator;
  * @param nodes in an order that the seed decides, so that the first of a role is a random one
  */
 record Topology(List<Node> nodes, Node activeCoordinator, Node catalogLeader) {
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
 
   static Topology of(Stage stage, RandomGenerator random) throws InterruptedException {
     Layout layout = stage.cluster().layout();
     var nodes = new ArrayList<>(layout.nodes());
     Collections.shuffle(nodes, random);
-    Node leader =
-        Stage.awaitValue(
-            "the catalog has a leader",
-            () ->
-                CatalogView.ask(stage.network(), layout.catalog(), ASK_TIMEOUT)
-                    .flatMap(view -> nodes.stream().filter(view::isLedBy).findAny()));
-    return new Topology(List.copyOf(nodes), stage.activeCoordinator(), leader);
+    Leaders leaders = Leaders.of(stage);
+    return new Topology(List.copyOf(nodes), leaders.coordinator(), leaders.catalog().orElseThrow());
   }
 
   List<Node> withRole(Role role) {

@@ -29,6 +29,8 @@ public record Call(
   public enum Kind {
     PUT,
     DELETE,
+    /** No request: the time within which a cell must expire. Its argument is the put's value. */
+    EXPIRY,
     /** Always by one. */
     INCREMENT,
     CHECK_AND_PUT,
@@ -71,9 +73,19 @@ public record Call(
     return new Call(Kind.SCANNED, scannedRow, seen, argument, Outcome.OK, due, invoked, returned);
   }
 
+  /**
+   * The expiry of what this put wrote, at one instant between the given times. A put that arrives
+   * later is gone by the time that it is answered.
+   */
+  public Call expiring(long earliest, long latest) {
+    long from = Math.max(earliest, invoked);
+    return new Call(
+        Kind.EXPIRY, row, ABSENT, value, outcome, from, from, Math.max(latest, returned));
+  }
+
   /** Whether this is a request that the client library was to see through. */
   public boolean isRouted() {
-    return kind != Kind.SCANNED && argument != STRAIGHT;
+    return kind != Kind.SCANNED && kind != Kind.EXPIRY && argument != STRAIGHT;
   }
 
   boolean isRead() {
@@ -90,6 +102,7 @@ public record Call(
         switch (kind) {
           case PUT -> "put " + name(value);
           case DELETE -> "delete";
+          case EXPIRY -> "expiry of " + name(argument);
           case INCREMENT -> outcome == Outcome.OK ? "increment to " + value : "increment";
           case CHECK_AND_PUT -> "put " + name(value) + " if " + name(argument);
           case GET -> "get saw " + name(value);

@@ -44,7 +44,11 @@ final class RegisterCheck {
    */
   static boolean canDecide(List<Call> calls, long wideningNanos) {
     if (calls.stream()
-        .anyMatch(it -> it.kind() == Call.Kind.DELETE || it.kind() == Call.Kind.INCREMENT)) {
+        .anyMatch(
+            it ->
+                it.kind() == Call.Kind.DELETE
+                    || it.kind() == Call.Kind.EXPIRY
+                    || it.kind() == Call.Kind.INCREMENT)) {
       return false;
     }
     List<Call> notMet = calls.stream().filter(it -> it.outcome() == Call.Outcome.NOT_MET).toList();

@@ -9,6 +9,7 @@ final class RowModel implements OrderSearch.Model<Long, Call> {
     boolean allowed =
         switch (call.kind()) {
           case PUT, DELETE -> true;
+          case EXPIRY -> call.argument() == state;
           case INCREMENT -> call.outcome() == Call.Outcome.UNKNOWN || call.value() == state + 1;
           case CHECK_AND_PUT ->
               (call.argument() == state) != (call.outcome() == Call.Outcome.NOT_MET);

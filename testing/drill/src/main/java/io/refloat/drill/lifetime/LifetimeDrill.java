@@ -47,7 +47,7 @@ public final class LifetimeDrill implements Drill {
 
   /** Takes a rack away. */
   private interface Saboteur {
-    RackOutage lose(String rack) throws InterruptedException, ExecutionException;
+    RackOutage lose(String rack) throws IOException, InterruptedException, ExecutionException;
   }
 
   /** The racks in the order in which they go, and how to reach them. */

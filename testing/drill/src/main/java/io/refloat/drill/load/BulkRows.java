@@ -132,7 +132,7 @@ final class BulkRows {
     Written(Fill fill, int rowBytes) {
       this.fill = fill;
       this.rowBytes = rowBytes;
-      this.format = new RowFormat(rowBytes);
+      this.format = ledger.format.withRowBytes(rowBytes);
     }
 
     void sendBatch(Fill.Part part, int batch, Writers writers) {

@@ -6,8 +6,8 @@ import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -15,35 +15,59 @@ import java.util.stream.Stream;
 /**
  * Measures blackout as docs/design.md defines it. A shard is back once it has returned a write that
  * was acknowledged before the fault, answered a short scan and acknowledged a check-and-put. All
- * three are recorded, so a wrong answer is a violation. Good for one fault.
+ * three are recorded, so a wrong answer is a violation. They may be probed again and again, by one
+ * thread at a time.
  */
 public final class Canaries {
   private final Requests requests;
   private final Ledger ledger;
   private final List<Canary> canaries;
 
-  private record Canary(RowRange range, Call toRead, Call toSwap) {}
+  private final class Canary {
+    final RowRange range;
+    final long rowToRead;
+    private final long rowToSwap;
+    private CompletableFuture<Long> swapped;
 
-  /** Blocks until two rows have been written in each range. */
-  Canaries(List<RowRange> ranges, Requests requests, Ledger ledger, RandomGenerator random) {
-    this.requests = requests;
-    this.ledger = ledger;
-    List<CompletableFuture<Canary>> planting =
-        ranges.stream()
-            .map(
-                range ->
-                    plant(range, random)
-                        .thenCombine(
-                            plant(range, random), (read, swap) -> new Canary(range, read, swap)))
-            .toList();
-    canaries = planting.stream().map(CompletableFuture::join).toList();
+    Canary(RowRange range, Call toRead, Call toSwap) {
+      this.range = range;
+      rowToRead = toRead.row();
+      rowToSwap = toSwap.row();
+      swapped = CompletableFuture.completedFuture(toSwap.value());
+    }
+
+    /** Replaces what the last one wrote, and so waits for that one if it is still under way. */
+    CompletableFuture<Call> swap(long due) {
+      CompletableFuture<Call> swap =
+          swapped.thenCompose(value -> requests.checkAndPut(rowToSwap, value, due));
+      swapped =
+          swap.thenApply(
+              call -> call.outcome() == Call.Outcome.OK ? call.value() : call.argument());
+      return swap;
+    }
   }
 
-  /** New canaries in the same ranges, for another fault. Any thread may ask for them. */
-  public Canaries plantAgain() {
-    long seed = canaries.stream().mapToLong(canary -> canary.toRead().row()).sum();
-    List<RowRange> ranges = canaries.stream().map(Canary::range).toList();
-    return new Canaries(ranges, requests, ledger, new SplittableRandom(seed));
+  /**
+   * Blocks until two rows have been written in each range. Under a limit on age, an expired cell is
+   * also put in the way of each scan.
+   */
+  Canaries(
+      List<RowRange> ranges,
+      Requests requests,
+      ExpiringRows expiring,
+      Ledger ledger,
+      RandomGenerator random) {
+    this.requests = requests;
+    this.ledger = ledger;
+    var planting = new ArrayList<CompletableFuture<Canary>>();
+    for (RowRange range : ranges) {
+      CompletableFuture<Call> toRead =
+          plant(range, random)
+              .thenCompose(read -> expiring.plantAfter(read.row()).thenApply(_ -> read));
+      planting.add(
+          toRead.thenCombine(plant(range, random), (read, swap) -> new Canary(range, read, swap)));
+    }
+    canaries = planting.stream().map(CompletableFuture::join).toList();
   }
 
   private CompletableFuture<Call> plant(RowRange range, RandomGenerator random) {
@@ -74,15 +98,15 @@ public final class Canaries {
   }
 
   private CompletableFuture<Outage> probe(Canary canary, long from) {
-    long row = canary.toRead().row();
+    long row = canary.rowToRead;
     return Stream.of(
             requests.get(row, from),
-            requests.shortScan(new RowRange(row, canary.range().last()), from),
-            requests.checkAndPut(canary.toSwap().row(), canary.toSwap().value(), from))
+            requests.shortScan(new RowRange(row, canary.range.last()), from),
+            canary.swap(from))
         .map(request -> request.thenApply(this::returnOf))
         .reduce((one, other) -> one.thenCombine(other, Math::max))
         .orElseThrow()
-        .thenApply(back -> new Outage(canary.range(), new Window(from, back)));
+        .thenApply(back -> new Outage(canary.range, new Window(from, back)));
   }
 
   private long returnOf(Call call) {

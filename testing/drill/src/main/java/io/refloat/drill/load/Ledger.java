@@ -82,7 +82,9 @@ final class Ledger {
   private Call add(Call call) {
     recorder.add(call);
     onlooker.accept(call);
-    if (call.kind().writes() && call.outcome() == Call.Outcome.OK) {
+    if (call.kind().writes()
+        && call.kind() != Call.Kind.EXPIRY
+        && call.outcome() == Call.Outcome.OK) {
       acknowledgedWrites.increment();
       acknowledgedBytes.add(format.bytesOf(call));
     }

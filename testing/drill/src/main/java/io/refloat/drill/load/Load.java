@@ -75,12 +75,14 @@ public final class Load implements AutoCloseable {
   private final BulkRows bulk;
   private final Requests requests;
   private final Traffic traffic;
+  private final ExpiringRows expiring;
   private final UnaskedOperations unasked;
   private final List<WatchedTable> watched = new ArrayList<>();
   private final List<Window> excused = new ArrayList<>();
   private final List<Window> fullScans = new ArrayList<>();
   private final List<RowRange> firstShards;
   private Duration clockError = Duration.ZERO;
+  private boolean hasTraffic;
 
   /** How far this member has got. */
   public record Progress(long writes, long unanswered, long scannedRows, List<Violation> broken) {}
@@ -95,7 +97,7 @@ public final class Load implements AutoCloseable {
     var common = new SplittableRandom(plan.seed());
     spread = new KeySpread(common.nextLong(), plan.shards(), team.member());
     random = team.isFirst() ? common : new SplittableRandom(common.nextLong() + team.member());
-    var format = new RowFormat(plan.rowBytes());
+    var format = new RowFormat(plan.rowBytes(), plan.schema().rows());
     Path file = plan.historyFile();
     Recorder recorder =
         file == null
@@ -109,6 +111,7 @@ public final class Load implements AutoCloseable {
     requests = new Requests(tables, ledger, bulk);
     LoadPlan own = plan.withWritesPerSecond(ownPartOf(plan.writesPerSecond()));
     traffic = new Traffic(own, requests, ledger, spread);
+    expiring = new ExpiringRows(environment, requests, ledger, plan.schema().maxAge());
   }
 
   /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
@@ -131,7 +134,7 @@ public final class Load implements AutoCloseable {
   public static void createTable(Admin admin, LoadPlan plan) {
     admin.run(
         OperationRequest.createTable(
-            plan.table(), RowFormat.FAMILIES, OperationRequest.evenHexSplits(plan.shards())));
+            plan.table(), plan.schema().families(), OperationRequest.evenHexSplits(plan.shards())));
   }
 
   private int ownPartOf(int writesPerSecond) {
@@ -199,9 +202,24 @@ public final class Load implements AutoCloseable {
     return bulk.rowIn(range).map(row -> () -> bulk.timeGet(row));
   }
 
-  /** Starts the plan's open-loop traffic. Called at most once. */
+  /** Starts the plan's open-loop traffic, unless it has been started. */
   public void startTraffic() {
+    if (hasTraffic) {
+      return;
+    }
+    hasTraffic = true;
     traffic.start(crew, ownPartOf(plan.writesPerSecond()), Long.MAX_VALUE, random);
+    expiring.start(crew, ownPartOf(plan.writesPerSecond()), spread, random);
+  }
+
+  /** Of the whole team, whose members ask together. */
+  public ExpiryCounts expiryCounts() throws InterruptedException {
+    return expiring.countsOf(team);
+  }
+
+  /** Begins to note the longest wait of each of this member's clients. */
+  public ClientWaits watchClients() {
+    return requests.watchClients();
   }
 
   /**
@@ -294,7 +312,13 @@ public final class Load implements AutoCloseable {
 
   /** Before a fault: writes the rows by which each range's blackout will be measured. */
   public Canaries plantCanaries(List<RowRange> ranges) {
-    return new Canaries(ranges, requests, ledger, random);
+    return new Canaries(ranges, requests, expiring, ledger, random);
+  }
+
+  /** The same, to be probed through a client that carries none of the load. */
+  public Canaries plantCanaries(List<RowRange> ranges, RefloatClient prober) {
+    var own = new Requests(List.of(prober.table(plan.table())), ledger, bulk);
+    return new Canaries(ranges, own, expiring, ledger, random);
   }
 
   /** Shards may be offline in this window, in which the faults left too little to serve with. */

@@ -19,7 +19,8 @@ public record LoadPlan(
     int writesPerRead,
     int rowBytes,
     int clients,
-    @Nullable Path historyFile) {
+    @Nullable Path historyFile,
+    LoadSchema schema) {
   public LoadPlan {
     Preconditions.checkArgument(
         shards > 0 && writesPerSecond > 0 && writesPerRead > 0 && clients > 0,
@@ -28,12 +29,12 @@ public record LoadPlan(
 
   /** Rows of 200 bytes, one read to twenty writes, one client, and a history in the heap. */
   public static LoadPlan of(long seed, int shards, int writesPerSecond) {
-    return new LoadPlan(seed, "load", shards, writesPerSecond, 20, 200, 1, null);
+    return new LoadPlan(seed, "load", shards, writesPerSecond, 20, 200, 1, null, LoadSchema.PLAIN);
   }
 
   public LoadPlan withTable(String name) {
     return new LoadPlan(
-        seed, name, shards, writesPerSecond, writesPerRead, rowBytes, clients, historyFile);
+        seed, name, shards, writesPerSecond, writesPerRead, rowBytes, clients, historyFile, schema);
   }
 
   /** For a cluster that may have seen this plan before. */
@@ -44,25 +45,36 @@ public record LoadPlan(
   /** More reads catch more stale answers, so a drill that hunts bugs wants 2 or 3. */
   public LoadPlan withWritesPerRead(int writes) {
     return new LoadPlan(
-        seed, table, shards, writesPerSecond, writes, rowBytes, clients, historyFile);
+        seed, table, shards, writesPerSecond, writes, rowBytes, clients, historyFile, schema);
   }
 
   public LoadPlan withWritesPerSecond(int rate) {
-    return new LoadPlan(seed, table, shards, rate, writesPerRead, rowBytes, clients, historyFile);
+    return new LoadPlan(
+        seed, table, shards, rate, writesPerRead, rowBytes, clients, historyFile, schema);
   }
 
   public LoadPlan withRowBytes(int bytes) {
     return new LoadPlan(
-        seed, table, shards, writesPerSecond, writesPerRead, bytes, clients, historyFile);
+        seed, table, shards, writesPerSecond, writesPerRead, bytes, clients, historyFile, schema);
   }
 
   public LoadPlan withClients(int count) {
     return new LoadPlan(
-        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, count, historyFile);
+        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, count, historyFile, schema);
+  }
+
+  public LoadPlan withSchema(LoadSchema other) {
+    return new LoadPlan(
+        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, clients, historyFile, other);
+  }
+
+  /** The key and values of a row that a fill writes. */
+  public int bulkRowBytes() {
+    return schema.rows() == RowStyle.METRICS ? RowFormat.METRICS_ROW_BYTES : rowBytes;
   }
 
   public LoadPlan withHistoryFile(Path file) {
     return new LoadPlan(
-        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, clients, file);
+        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, clients, file, schema);
   }
 }

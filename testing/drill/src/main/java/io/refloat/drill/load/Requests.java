@@ -13,7 +13,11 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.RowFormat.Shape;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends single requests through each client in turn, and records each. Nothing here blocks, and
@@ -27,6 +31,7 @@ final class Requests {
   private final RowFormat format;
   private final Ledger ledger;
   private final BulkRows bulk;
+  private final List<ClientWaits> watches = new CopyOnWriteArrayList<>();
 
   Requests(List<Table> tables, Ledger ledger, BulkRows bulk) {
     this.tables = tables;
@@ -38,6 +43,19 @@ final class Requests {
   CompletableFuture<Call> put(long row, Shape shape, long due) {
     long number = ledger.nextNumber(shape);
     return write(Kind.PUT, row, number, 0, format.put(row, number), due);
+  }
+
+  /** Puts the cell of an expiring row, with a timestamp of the client's. */
+  CompletableFuture<Call> putDated(long row, long timestampMicros, long due) {
+    long number = ledger.nextNumber(Shape.ONE_CELL);
+    RowChange change =
+        RowChange.of(RowFormat.key(row))
+            .put(
+                RowFormat.EXPIRING_FAMILY,
+                RowFormat.QUALIFIER,
+                timestampMicros,
+                format.value(row, number));
+    return write(Kind.PUT, row, number, 0, change, due);
   }
 
   CompletableFuture<Call> checkAndPut(long row, long expected, long due) {
@@ -60,8 +78,8 @@ final class Requests {
   private CompletableFuture<Call> write(
       Kind kind, long row, long number, long expected, RowChange change, long due) {
     long invoked = ledger.now();
-    return ledger.record(
-        nextTable().writeAsync(change),
+    return send(
+        table -> table.writeAsync(change),
         (result, failure) -> {
           Outcome outcome =
               result == null || result.applied() ? ledger.outcomeOf(failure) : Outcome.NOT_MET;
@@ -73,10 +91,11 @@ final class Requests {
 
   CompletableFuture<Call> get(long row, long due) {
     long invoked = ledger.now();
-    return ledger.record(
-        nextTable()
-            .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
-            .thenApply(it -> it.map(Row::cells).orElse(List.of())),
+    return send(
+        table ->
+            table
+                .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
+                .thenApply(it -> it.map(Row::cells).orElse(List.of())),
         (cells, failure) -> {
           long returned = ledger.now();
           long value = cells == null ? Call.ABSENT : format.read(row, cells, ledger.violations);
@@ -87,8 +106,9 @@ final class Requests {
 
   CompletableFuture<Call> shortScan(RowRange range, long due) {
     var audit = new ScanAudit(range, SHORT_SCAN_ROWS, due, ledger, bulk);
-    return ledger.record(
-        pages(scanner(range, SHORT_SCAN_ROWS), audit), (_, failure) -> audit.finish(failure));
+    return send(
+        table -> pages(scanner(table, range, SHORT_SCAN_ROWS), audit),
+        (_, failure) -> audit.finish(failure));
   }
 
   /** Blocks, because so many rows should not be checked on the client's threads. */
@@ -96,7 +116,7 @@ final class Requests {
     var audit = new ScanAudit(range, Long.MAX_VALUE, ledger.now(), ledger, bulk);
     var scanned = new CompletableFuture<Void>();
     try {
-      scanner(range, Long.MAX_VALUE).forEach(audit::accept);
+      scanner(tables.get(nextClient()), range, Long.MAX_VALUE).forEach(audit::accept);
       scanned.complete(null);
     } catch (RuntimeException e) {
       scanned.completeExceptionally(e);
@@ -104,15 +124,35 @@ final class Requests {
     return ledger.record(scanned, (_, failure) -> audit.finish(failure)).join();
   }
 
-  private Scanner scanner(RowRange range, long limit) {
+  private static Scanner scanner(Table table, RowRange range, long limit) {
     // From the very start, so that a key below every recorded one is seen too.
     ByteString start = range.first() == 0 ? ByteString.EMPTY : RowFormat.key(range.first());
     Scan scan = Scan.range(start, ByteString.copyFrom(range.endKey()));
-    return nextTable().scan(scan.select(RowFormat.EVERYTHING).limit(limit));
+    return table.scan(scan.select(RowFormat.EVERYTHING).limit(limit));
   }
 
-  private Table nextTable() {
-    return tables.get(Math.floorMod(turn.getAndIncrement(), tables.size()));
+  /** Begins to note each client's longest wait. */
+  ClientWaits watchClients() {
+    var waits = new ClientWaits(tables.size());
+    watches.add(waits);
+    return waits;
+  }
+
+  private <T> CompletableFuture<Call> send(
+      Function<Table, CompletableFuture<T>> request,
+      BiFunction<@Nullable T, @Nullable Throwable, Call> describe) {
+    int client = nextClient();
+    return ledger.record(
+        request.apply(tables.get(client)),
+        (result, failure) -> {
+          Call call = describe.apply(result, failure);
+          watches.forEach(waits -> waits.add(client, call));
+          return call;
+        });
+  }
+
+  private int nextClient() {
+    return Math.floorMod(turn.getAndIncrement(), tables.size());
   }
 
   private static CompletableFuture<Void> pages(Scanner scanner, ScanAudit audit) {

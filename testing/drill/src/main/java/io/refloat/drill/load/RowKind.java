@@ -15,7 +15,9 @@ enum RowKind {
   SWAPPED(4),
   /** Put, deleted and swapped, by only a few requests at a time. */
   MIXED(5),
-  BULK(6);
+  BULK(6),
+  /** Put once, with a cell that expires within seconds. */
+  EXPIRING(7);
 
   static final int BITS = 3;
   private static final long MASK = (1 << BITS) - 1;

@@ -28,6 +28,9 @@ final class Backlog {
 
   private static final int ROUNDS = 12;
 
+  /** A node of a local cluster may start with a heap of this size. */
+  private static final int LEAST_HEAP_MB = 256;
+
   /** On a cluster that somebody else set up, so that a wrong setting shows early. */
   private static final int FEWEST_ROUNDS_OUTSIDE = 6;
 
@@ -44,6 +47,7 @@ final class Backlog {
    */
   record Built(List<Shares> lostShares, long writesPerS, Optional<Usage> usage) {}
 
+  /** Builds it on those of {@code servers} that the shape gives a log. */
   Backlog(DrillRun run, RackLossPlan plan, Site site, List<ServerStatus> servers) {
     this.run = run;
     this.plan = plan;
@@ -66,7 +70,7 @@ final class Backlog {
     long roomMb = 2L * plan.log().mb() + (plan.shape() == Shape.TINY ? 96 : 384);
     Tuning roomy =
         Tuning.DEFAULTS
-            .withJvmOptions(carries, "-Xmx" + 2 * roomMb + "m")
+            .withJvmOptions(carries, "-Xmx" + Math.max(2 * roomMb, LEAST_HEAP_MB) + "m")
             .withArguments(
                 carries,
                 "--flush-memory-mb=" + roomMb,
@@ -122,7 +126,7 @@ final class Backlog {
    * that are paid for, the warm-up overlaps the last of them.
    */
   private long fill(List<Shares> shares, WarmUp warmUp) throws InterruptedException {
-    int rowBytes = plan.shape().load(run.seed()).rowBytes();
+    int rowBytes = plan.shape().load(run.seed()).withSchema(plan.schema()).bulkRowBytes();
     long most = isOutside() ? wantedBytes() / rowBytes / FEWEST_ROUNDS_OUTSIDE : Long.MAX_VALUE;
     long flushes = session.team().fromFirst("the flushes", Long.class, () -> flushesOf(inspect()));
     long rows = wantedBytes() / rowBytes / 20 + 1;
@@ -180,7 +184,9 @@ final class Backlog {
   private long rowsLacking(InspectReply server) {
     boolean tiny = plan.shape() == Shape.TWENTIETH || plan.shape() == Shape.FULL;
     long edits = server.getUnflushedEdits();
-    long wantedEdits = tiny ? plan.log().mb() * EDITS_PER_MB_AT_TIDEWELL : 0;
+    // A server counts a change of many cells as one edit.
+    int cells = plan.schema().rows().cellsPerRow();
+    long wantedEdits = tiny ? plan.log().mb() * EDITS_PER_MB_AT_TIDEWELL / cells : 0;
     long bytesPerEdit = Math.max(server.getUnflushedBytes() / Math.max(edits, 1), 1);
     long bytesLacking = wantedBytes() - server.getUnflushedBytes();
     return Math.max(wantedEdits - edits, Math.ceilDiv(bytesLacking, bytesPerEdit));

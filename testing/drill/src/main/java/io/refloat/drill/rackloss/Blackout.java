@@ -54,6 +54,14 @@ final class Blackout {
     return orphans;
   }
 
+  List<Fall> falls() {
+    return falls;
+  }
+
+  List<Times> recoveries() {
+    return recoveries.servers();
+  }
+
   List<Work> survivorsWork() {
     return survivorsWork;
   }

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
  *
  * @param before the requests answered in the last {@link #SAMPLE} before the fault
  * @param after the same, before the rack was brought back
- * @param sinceReturn the requests that were due from then on
+ * @param sinceReturn the requests that were due from then on, until the next loss was prepared
  * @param untilAllAnswered from the fault until every request due in the blackout was answered
+ * @param longestWaits of each client, in nanoseconds, from the fault until the return
  * @param seconds as {@link Aftermath} takes them
  */
 record Experience(
@@ -28,11 +29,14 @@ record Experience(
     Latencies after,
     Latencies sinceReturn,
     Duration untilAllAnswered,
+    List<Long> longestWaits,
     List<Latencies> seconds) {
   static final Duration SAMPLE = Duration.ofSeconds(2);
 
-  static Experience of(Team team, LoadReport own, Blackout blackout, long returnNanos)
+  static Experience of(Team team, LoadReport own, Strike.Result strike, Window back)
       throws InterruptedException {
+    Blackout blackout = strike.blackout();
+    long returnNanos = back.from();
     Window window = blackout.window();
     List<RowRange> orphans = blackout.orphans().stream().map(Fall.Orphan::rows).toList();
     Predicate<Call> before = returnedJustBefore(window.from());
@@ -44,7 +48,7 @@ record Experience(
                 own.latencies(before),
                 own.latencies(before.and(call -> call.kind().writes())),
                 own.latencies(returnedJustBefore(returnNanos)),
-                own.latencies(call -> call.due() >= returnNanos)));
+                own.latencies(call -> call.due() >= returnNanos && call.due() <= back.to())));
     return new Experience(
         sums.get(0),
         sums.get(1),
@@ -52,6 +56,7 @@ record Experience(
         sums.get(3),
         sums.get(4),
         blackout.sinceFault(team.max("the last answer", lastAnswer(own, window))),
+        team.gather("the clients' waits", Long.class, strike.waits().longestNanos()),
         team.sum("each second", Aftermath.secondsOf(own.history(), window, returnNanos)));
   }
 
@@ -60,7 +65,7 @@ record Experience(
     own.history()
         .forEach(
             call -> {
-              if (blackout.overlaps(call)) {
+              if (call.isRouted() && blackout.overlaps(call)) {
                 last.accumulateAndGet(call.returned(), Math::max);
               }
             });

@@ -1,11 +1,13 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.chaos.Hardware;
 import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.rackloss.RackLossPlan.Fault;
 import io.refloat.drill.rackloss.RackLossPlan.Loss;
+import io.refloat.drill.stage.Leaders;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.stage.Usage;
@@ -17,6 +19,8 @@ import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.LocateRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -29,13 +33,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Takes nodes of a local cluster away by signals. The last rack is the one lost. With the
- * coordinator it is the first, which also holds a member of the catalog. A server that is lost
- * alone is the first of the last rack.
+ * Takes nodes of a local cluster away, by signals or by dropping their packets. The last rack is
+ * the one lost. With the coordinator it is the first, which also holds a member of the catalog. A
+ * server that is lost alone is the first of the last rack.
  */
 final class LocalSite implements Site {
   private static final Duration AFTER_THE_RETURN = Duration.ofSeconds(3);
-  private static final int TAKEOVERS_TO_TRY = 10;
+  private static final Duration LONGEST_ELECTION = Duration.ofSeconds(20);
 
   private final DrillRun run;
   private final Stage stage;
@@ -43,18 +47,21 @@ final class LocalSite implements Site {
   private final Loss loss;
   private final List<Node> lost;
   private final Consumer<Event> audience;
-  private final FutureTask<Boolean> fault = new FutureTask<>(this::signal);
+  private final Optional<Hardware> hardware;
+  private FutureTask<Boolean> fault = new FutureTask<>(() -> false);
+  private CompletableFuture<Long> election = new CompletableFuture<>();
   private Supplier<Optional<Usage>> spentSinceFault = Optional::empty;
 
-  LocalSite(DrillRun run, Stage stage, Loss loss, Consumer<Event> audience)
-      throws IOException, InterruptedException {
-    this(run, stage, loss, chooseLost(stage.cluster().layout(), loss), audience);
-    placeActiveCoordinator();
-  }
-
-  /** For the given nodes, wherever the active coordinator is. */
-  LocalSite(DrillRun run, Stage stage, Loss loss, List<Node> lost, Consumer<Event> audience) {
+  /** Only a cut needs the {@code hardware}. */
+  LocalSite(
+      DrillRun run,
+      Stage stage,
+      Loss loss,
+      List<Node> lost,
+      Optional<Hardware> hardware,
+      Consumer<Event> audience) {
     this.run = run;
+    this.hardware = hardware;
     this.stage = stage;
     this.loss = loss;
     this.lost = lost;
@@ -65,29 +72,42 @@ final class LocalSite implements Site {
   }
 
   static List<Node> chooseLost(Layout layout, Loss loss) {
-    int last = Math.min(layout.shape().racks(), layout.shape().servers());
-    List<Node> rack = layout.inRack("rack-" + (takesTheCoordinator(loss) ? 1 : last));
+    List<Node> rack = Leaders.rackFor(layout, loss.coordinator().lostLeaders());
     return switch (loss.extent()) {
       case RACK -> rack;
       case SERVER -> rack.stream().filter(node -> node.role() == Role.SERVER).limit(1).toList();
     };
   }
 
-  private static boolean takesTheCoordinator(Loss loss) {
-    return loss.coordinator() == CoordinatorFate.LOST_WITH_THE_RACK;
+  @Override
+  public void placeLeaders(Duration warmUp) throws IOException, InterruptedException {
+    if (loss.coordinator() != CoordinatorFate.NOT_KNOWN) {
+      Leaders.keepInPlace(run, stage, lost, loss.coordinator().lostLeaders(), warmUp);
+    }
   }
 
-  private void placeActiveCoordinator() throws IOException, InterruptedException {
-    boolean inside = takesTheCoordinator(loss);
-    for (int tries = 0; lost.contains(stage.activeCoordinator()) != inside; tries++) {
-      if (tries == TAKEOVERS_TO_TRY) {
-        throw new IllegalStateException("the drill needs coordinators in at least two racks");
-      }
-      List<Node> wrong = List.of(stage.activeCoordinator());
-      cluster.kill(wrong);
-      stage.activeCoordinator();
-      cluster.start(wrong);
+  @Override
+  public Optional<Long> electionNanos() {
+    return election.isDone() ? Optional.of(election.join()) : Optional.empty();
+  }
+
+  /** Each surviving member holds the question until it leads. */
+  private CompletableFuture<Long> awaitElection() {
+    var elected = new CompletableFuture<Long>();
+    var question =
+        LocateRequest.newBuilder().setWaitMillis((int) LONGEST_ELECTION.toMillis()).build();
+    for (Address member : catalog()) {
+      stage
+          .network()
+          .call(member, CatalogAdminGrpc.getLocateMethod(), question, LONGEST_ELECTION)
+          .thenAccept(
+              reply -> {
+                if (reply.getLeading()) {
+                  elected.complete(stage.load().now());
+                }
+              });
     }
+    return elected;
   }
 
   @Override
@@ -123,7 +143,8 @@ final class LocalSite implements Site {
   }
 
   @Override
-  public List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException {
+  public List<CompletableFuture<Fall>> lose(List<Probe> probes)
+      throws InterruptedException, ExecutionException {
     Node coordinator = stage.activeCoordinator();
     boolean killsCoordinator = loss.coordinator() == CoordinatorFate.KILLED_IN_MID_RECOVERY;
     List<Victim> victims =
@@ -132,6 +153,9 @@ final class LocalSite implements Site {
             .toList();
     List<Node> counted =
         survivors().stream().filter(it -> !(killsCoordinator && it.equals(coordinator))).toList();
+    if (loss.coordinator().lostLeaders() == Leaders.Held.BOTH) {
+      election = awaitElection();
+    }
     run.step("losing " + lost);
     Usage before = Usage.of(stage, counted);
     spentSinceFault = () -> Optional.of(Usage.of(stage, counted).minus(before));
@@ -158,20 +182,23 @@ final class LocalSite implements Site {
 
   /** Ends when every process is quite still or gone, which can take longer than the recovery. */
   private boolean signal() throws InterruptedException {
-    if (loss.fault() == Fault.KILL) {
-      cluster.kill(lost);
-    } else {
-      cluster.pause(lost);
+    switch (loss.fault()) {
+      case KILL -> cluster.kill(lost);
+      case CUT -> hardware.orElseThrow().dropPackets(lost, 100);
+      case SILENT, OUTSIDE -> cluster.pause(lost);
     }
     return true;
   }
 
   /** Returns once no lost server can answer, since a probe that it answered would lie. */
-  private void beginFault() throws InterruptedException {
+  private void beginFault() throws InterruptedException, ExecutionException {
+    fault = new FutureTask<>(this::signal);
     Thread.ofPlatform().name("fault").start(fault);
     List<Node> servers = lost.stream().filter(node -> node.role() == Role.SERVER).toList();
     if (loss.fault() == Fault.KILL) {
       servers.forEach(this::makeSureOfKill);
+    } else if (loss.fault() == Fault.CUT) {
+      fault.get();
     } else {
       Stage.await("the fault has taken hold", () -> servers.stream().allMatch(this::isPaused));
     }
@@ -217,6 +244,9 @@ final class LocalSite implements Site {
   @Override
   public void bringBack() throws IOException, InterruptedException, ExecutionException {
     fault.get();
+    if (hardware.isPresent()) {
+      hardware.get().dropPackets(lost, 0);
+    }
     cluster.start(cluster.layout().nodes());
     run.pass(AFTER_THE_RETURN, "the lost nodes are back");
   }

@@ -14,20 +14,19 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds out when some shards of one server are back. Its requests are sent once, and wait in the
+ * Finds out when some shards of one server are back. Its requests are sent once, and wait in an
  * ordinary client like any others. Each answer is timed as it arrives, so no figure depends on how
  * often anybody looks.
  */
 final class Probe {
   private final ServerStatus server;
   private final List<Optional<Supplier<CompletableFuture<Duration>>>> reads;
-  private Canaries canaries;
+  private final Canaries canaries;
   private volatile List<CompletableFuture<Orphan>> sent = List.of();
 
-  /** Makes ready all that can be, which takes a round of writes. */
-  Probe(Load load, ServerStatus server, List<RowRange> shards) {
+  Probe(Load load, ServerStatus server, List<RowRange> shards, Canaries canaries) {
     this.server = server;
-    canaries = load.plantCanaries(shards);
+    this.canaries = canaries;
     reads = shards.stream().map(load::prepareRead).toList();
   }
 
@@ -53,12 +52,6 @@ final class Probe {
     sent = orphans;
     return CompletableFuture.allOf(orphans.toArray(CompletableFuture[]::new))
         .thenApply(_ -> orphans.stream().map(CompletableFuture::join).toList());
-  }
-
-  /** Makes it ready to be sent again. */
-  void renew() {
-    sent = List.of();
-    canaries = canaries.plantAgain();
   }
 
   private CompletableFuture<Orphan> readFirst(int index, Outage outage) {

@@ -4,25 +4,30 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Violations;
 import io.refloat.drill.capacity.CapacityDrill;
+import io.refloat.drill.chaos.Hardware;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.members.Team;
-import io.refloat.drill.rackloss.RackLossFigures.Seen;
 import io.refloat.drill.rackloss.RackLossFigures.Setup;
 import io.refloat.drill.rackloss.RackLossPlan.Rate;
 import io.refloat.drill.rackloss.RackLossPlan.Timing;
 import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Session.Holding;
+import io.refloat.drill.stage.ShardReturn;
 import io.refloat.drill.stage.Stage;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +52,12 @@ public final class RackLossDrill implements Drill {
     record ShardsBack(int back, int orphans, Duration sinceFault) implements Event {}
 
     /** All the figures are known. The long check of the record is still to come. */
-    record Measured(RackLossFigures figures) implements Event {}
+    record Measured(RackLossResult figures) implements Event {}
+  }
+
+  /** What is done to the table before a log is built. */
+  private interface Preparation {
+    void run() throws InterruptedException;
   }
 
   private record Rated(LoadPlan load, CapacityDrill.@Nullable Figures capacity) {}
@@ -74,18 +84,36 @@ public final class RackLossDrill implements Drill {
     }
     LocalCluster cluster = run.prepareCluster(run.shapeOr(plan.shape()::cluster));
     List<Node> lost = LocalSite.chooseLost(cluster.layout(), plan.loss());
-    cluster.tune(plan.options().after(Backlog.tuning(plan, lost)));
-    cluster.up(run::progress);
-    audience.accept(new Event.ClusterUp(cluster.layout().coordinators()));
-    try (var stage = new Stage(run, cluster, rated.load())) {
-      return play(run, new LocalSite(run, stage, plan.loss(), audience), rated);
+    Tuning tuning = plan.options().after(Backlog.tuning(plan, lost));
+    try (Hardware hardware = start(run, cluster, tuning)) {
+      audience.accept(new Event.ClusterUp(cluster.layout().coordinators()));
+      try (var stage = new Stage(run, cluster, rated.load())) {
+        var site =
+            new LocalSite(run, stage, plan.loss(), lost, Optional.ofNullable(hardware), audience);
+        return play(run, site, rated);
+      }
     }
+  }
+
+  /** Only a cut has the nodes load the fault shim, which adds to their system calls. */
+  private @Nullable Hardware start(DrillRun run, LocalCluster cluster, Tuning tuning)
+      throws IOException, InterruptedException {
+    if (plan.loss().fault() == RackLossPlan.Fault.CUT) {
+      return Hardware.start(run, cluster, tuning);
+    }
+    cluster.tune(tuning);
+    cluster.up(run::progress);
+    return null;
   }
 
   /** Settles the live load, for which another cluster may have to be measured first. */
   private Rated settle(DrillRun run) throws IOException, InterruptedException {
     int servers = outside.map(it -> it.cluster().servers()).orElse(plan.shape().servers());
-    LoadPlan usual = plan.shape().load(run.seed(), servers).withClients(plan.clients());
+    LoadPlan usual =
+        plan.shape()
+            .load(run.seed(), servers)
+            .withClients(plan.clients())
+            .withSchema(plan.schema());
     return switch (plan.rate()) {
       case Rate.OfTheShape _ -> new Rated(usual, null);
       case Rate.Fixed(int rate) -> new Rated(usual.withWritesPerSecond(rate), null);
@@ -107,16 +135,56 @@ public final class RackLossDrill implements Drill {
     List<Long> incarnations = servers.stream().map(ServerStatus::getIncarnation).toList();
     team.agree("which servers are live", Integer.toHexString(incarnations.hashCode()));
 
+    List<ServerStatus> doomed = servers.stream().filter(site::isDoomed).toList();
+    List<Holding> holdings = session.holdingsOf(doomed);
+    long cacheMb = team.fromFirst("the caches", Long.class, () -> largestCacheMb(site, servers));
+    var losses = new ArrayList<LossRecord>();
+    losses.add(
+        lose(
+            run,
+            site,
+            servers,
+            () -> DataAtRest.build(run, session, plan.dataMb(), rated.load().bulkRowBytes())));
+    while (losses.size() < plan.loss().times()) {
+      losses.add(lose(run, site, doomed, () -> giveBack(run, session, holdings)));
+    }
+
+    run.step("stopping the traffic, and working out the figures");
+    LoadReport own = session.load().stopAndLook();
+    Setup setup = Setup.of(plan, rated.load(), servers.size(), team.size(), rated.capacity());
+    var figures = new ArrayList<RackLossFigures>();
+    for (LossRecord loss : losses) {
+      figures.add(loss.figures(session, setup, own));
+    }
+    var result =
+        RackLossResult.of(figures, plan.schema().maxAge(), session.load().expiryCounts(), cacheMb);
+    audience.accept(new Event.Measured(result));
+    return new Findings(session.verify().acknowledgedWrites(), result);
+  }
+
+  /** One loss, from the building of a log on the namesakes of {@code toFill} until the return. */
+  private LossRecord lose(
+      DrillRun run, Site site, List<ServerStatus> toFill, Preparation preparation)
+      throws IOException, InterruptedException, ExecutionException {
+    Session session = site.session();
+    Team team = session.team();
+    site.placeLeaders(Duration.ZERO);
+    List<ServerStatus> atFirst = session.liveServers();
     var warmUp = new WarmUp(session.load(), plan.timing().warmUp());
     // The fill is a load that no user has, aimed at the shards of chosen servers. A move would
     // flush it.
     if (team.isFirst()) {
       Automatic.switchOff(session.admin());
     }
+    List<ServerStatus> servers;
     Backlog.Built built;
     try {
-      DataAtRest.build(run, session, plan.dataMb(), rated.load().rowBytes());
-      built = new Backlog(run, plan, site, servers).build(warmUp);
+      preparation.run();
+      servers = session.liveServers();
+      List<String> names = toFill.stream().map(ServerStatus::getName).toList();
+      List<ServerStatus> filled =
+          servers.stream().filter(it -> names.contains(it.getName())).toList();
+      built = new Backlog(run, plan, site, filled).build(warmUp);
     } finally {
       if (team.isFirst()) {
         Automatic.switchOn(session.admin());
@@ -125,27 +193,32 @@ public final class RackLossDrill implements Drill {
     Strike.Result strike;
     List<Aftermath.Repair> repair;
     try (var watch = new RepairWatch(session, team.isFirst() ? site.catalog() : List.of())) {
-      strike = new Strike(run, site, servers, audience).carryOut(warmUp.afterTheFill());
+      strike =
+          new Strike(run, site, servers, plan.sharedProbe(), audience)
+              .carryOut(warmUp.afterTheFill());
       check(strike.blackout(), run.violations());
       run.pass(plan.timing().observe(), "live traffic without the lost nodes");
       long faultNanos = strike.blackout().faultNanos();
       repair = team.gather("the repair", Aftermath.Repair.class, watch.since(faultNanos));
     }
-    long returnNanos = team.fromFirst("the end of observing", Long.class, session.load()::now);
-    site.bringBack();
-    List<ServerStatus> healthy = servers.stream().filter(it -> !site.isDoomed(it)).toList();
-    long evicted = team.fromFirst("the evicted", Long.class, () -> session.countGone(healthy));
+    return LossRecord.bringBack(site, atFirst, built, strike, repair);
+  }
 
-    run.step("stopping the traffic, and working out the figures");
-    LoadReport own = session.load().stopAndLook();
-    var clockError = Duration.ofNanos(team.max("the clocks", team.clockError().toNanos()));
-    var figures =
-        RackLossFigures.of(
-            Setup.of(plan, rated.load(), servers.size(), team.size(), rated.capacity()),
-            new Seen(site.lostNodes(), built, strike, repair, evicted, clockError),
-            Experience.of(team, own, strike.blackout(), returnNanos));
-    audience.accept(new Event.Measured(figures));
-    return new Findings(session.verify().acknowledgedWrites(), figures);
+  private static void giveBack(DrillRun run, Session session, List<Holding> holdings)
+      throws InterruptedException {
+    run.step("giving the lost servers their shards again");
+    if (session.team().isFirst()) {
+      ShardReturn.restore(session, holdings);
+    }
+    session.team().meet("the return of the shards");
+  }
+
+  private static long largestCacheMb(Site site, List<ServerStatus> servers) {
+    List<ServerStatus> survivors = servers.stream().filter(it -> !site.isDoomed(it)).toList();
+    return site.session().inspector().survey(survivors).stream()
+        .mapToLong(it -> it.getBlockCacheBytes() >> 20)
+        .max()
+        .orElse(0);
   }
 
   private void check(Blackout blackout, Violations violations) {

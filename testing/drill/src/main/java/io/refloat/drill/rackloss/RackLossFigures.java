@@ -8,6 +8,7 @@ import io.refloat.drill.capacity.CapacityDrill;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.RowStyle;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsplitBytes the part of their logs that they had not split ahead by then
  * @param slowestServerFromDetectionS the same for one server's shards, from its own detection
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
+ * @param longestWaitS of any client of the live load
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
@@ -55,10 +57,13 @@ public record RackLossFigures(
     double bystanderLongestMs,
     long healthyEvicted,
     double backlogAbsorbedS,
+    double longestWaitS,
     long liveWritesPerS,
     double p99BeforeMs,
     double p99AfterMs,
     Phases phases,
+    List<Milestone> timeline,
+    LongestWaits clientsLongestWaits,
     Survivors survivors,
     HotShards hotShards,
     WaitTimes.Summary firstReads,
@@ -185,13 +190,31 @@ public record RackLossFigures(
   /**
    * What the measuring itself may have added to the blackout.
    *
-   * @param withNoFaultMs how long the whole probe took in its last rehearsal
+   * @param withNoFaultMs how long the whole probe took in its last rehearsal, on the doomed servers
+   * @param rehearsalsMs the same for every rehearsal
+   * @param onSurvivorsMs and for as many shards spread over the survivors, as the orphans will be
    * @param sentS after the fault; harmless unless it is later than the first shard's opening
    * @param faultSpreadS from the loss of the first server to that of the last
    * @param clockErrorMs the most by which any member's clock can have differed from the first's
    */
   public record Probe(
-      double withNoFaultMs, double sentS, double faultSpreadS, double clockErrorMs) {}
+      double withNoFaultMs,
+      List<Double> rehearsalsMs,
+      List<Double> onSurvivorsMs,
+      double sentS,
+      double faultSpreadS,
+      double clockErrorMs) {
+    static Probe of(Strike.Result strike, Duration clockError) {
+      List<Double> onDoomed = strike.rehearsals().onDoomed().stream().map(Units::millis).toList();
+      return new Probe(
+          onDoomed.getLast(),
+          onDoomed,
+          strike.rehearsals().onSurvivors().stream().map(Units::millis).toList(),
+          seconds(strike.blackout().untilProbed()),
+          seconds(strike.blackout().faultSpread()),
+          millis(clockError));
+    }
+  }
 
   /**
    * What was asked for, so that a result can be told from another.
@@ -203,6 +226,8 @@ public record RackLossFigures(
       String shape,
       int servers,
       int shards,
+      long maxAgeS,
+      RowStyle rows,
       int dataMb,
       int logMb,
       Skew skew,
@@ -211,6 +236,7 @@ public record RackLossFigures(
       int writesPerS,
       int members,
       int clients,
+      boolean sharedProbe,
       double warmUpS,
       double observeS,
       List<String> options,
@@ -225,6 +251,8 @@ public record RackLossFigures(
           plan.shape().toString(),
           servers,
           load.shards(),
+          load.schema().maxAge().toSeconds(),
+          load.schema().rows(),
           plan.dataMb(),
           plan.log().mb(),
           plan.log().skew(),
@@ -233,6 +261,7 @@ public record RackLossFigures(
           load.writesPerSecond(),
           members,
           plan.clients(),
+          plan.sharedProbe(),
           seconds(plan.timing().warmUp()),
           seconds(plan.timing().observe()),
           plan.options().lines(),
@@ -243,16 +272,9 @@ public record RackLossFigures(
   /** How long after the fault this share of the orphans was back, and all shards online by then. */
   public record Back(int percent, double fromFaultS, int online) {}
 
-  /** What the drill noted as it went, beside the load's record. */
-  record Seen(
-      List<String> lost,
-      Backlog.Built backlog,
-      Strike.Result strike,
-      List<Aftermath.Repair> repair,
-      long healthyEvicted,
-      Duration clockError) {}
+  static RackLossFigures of(Setup setup, LossRecord seen, Experience load, Duration clockError) {
 
-  static RackLossFigures of(Setup setup, Seen seen, Experience load) {
+    LongestWaits waits = LongestWaits.of(load.longestWaits());
     Blackout blackout = seen.strike().blackout();
     List<Victim> victims = blackout.victims();
     Latencies writes = load.writesBefore();
@@ -269,10 +291,13 @@ public record RackLossFigures(
         millis(load.bystanders().longest()),
         seen.healthyEvicted(),
         seconds(load.untilAllAnswered()),
+        waits.mostS(),
         Units.perSecond(writes.count() - writes.failed(), Experience.SAMPLE),
         millis(load.before().percentile(99)),
         millis(load.after().percentile(99)),
         Phases.of(blackout),
+        Milestone.timeline(seen.strike(), load),
+        waits,
         Survivors.of(blackout),
         HotShards.of(seen.backlog().lostShares(), blackout),
         firstReads(blackout),
@@ -280,11 +305,7 @@ public record RackLossFigures(
         seen.strike().calm(),
         blackout.reigns().stream().map(reign -> Active.of(reign, blackout)).toList(),
         Return.of(load.sinceReturn()),
-        new Probe(
-            millis(seen.strike().rehearsal()),
-            seconds(blackout.untilProbed()),
-            seconds(blackout.faultSpread()),
-            millis(seen.clockError())),
+        Probe.of(seen.strike(), clockError),
         setup,
         Aftermath.of(load.seconds(), blackout.window(), setup.writesPerS(), seen.repair()),
         curve(blackout, setup.shards() - blackout.orphans().size()));

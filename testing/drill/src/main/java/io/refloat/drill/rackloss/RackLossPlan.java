@@ -1,7 +1,9 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.drill.load.LoadSchema;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.stage.DataAtRest;
+import io.refloat.drill.stage.Leaders;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.Shape;
 import java.time.Duration;
@@ -11,14 +13,17 @@ import java.util.Optional;
  * What a rack-loss drill does.
  *
  * @param dataMb what each server has in files before its log is built
+ * @param sharedProbe whether the probe goes through the load's clients, and not one of its own
  */
 public record RackLossPlan(
     Shape shape,
+    LoadSchema schema,
     int dataMb,
     Log log,
     Loss loss,
     Rate rate,
     int clients,
+    boolean sharedProbe,
     Timing timing,
     NodeOptions options) {
   public RackLossPlan {
@@ -47,12 +52,23 @@ public record RackLossPlan(
     }
   }
 
-  /** What goes, and how. */
-  public record Loss(Extent extent, Fault fault, CoordinatorFate coordinator) {
+  /** What goes, how, and how many times in a row. */
+  public record Loss(Extent extent, Fault fault, CoordinatorFate coordinator, int times) {
+    /** A load has room for the fills of so many logs. */
+    private static final int MOST_TIMES = 20;
+
     public Loss {
-      if (extent == Extent.SERVER && coordinator == CoordinatorFate.LOST_WITH_THE_RACK) {
+      if (extent == Extent.SERVER && coordinator.lostLeaders() != Leaders.Held.NEITHER) {
         throw new IllegalArgumentException("the coordinator can be lost only with a whole rack");
       }
+      if (times < 1 || times > MOST_TIMES) {
+        throw new IllegalArgumentException(
+            "a drill has from 1 to %d losses, not %d".formatted(MOST_TIMES, times));
+      }
+    }
+
+    public Loss(Extent extent, Fault fault, CoordinatorFate coordinator) {
+      this(extent, fault, coordinator, 1);
     }
   }
 
@@ -68,6 +84,8 @@ public record RackLossPlan(
     /** Frozen, as by lost power: no connection is reset. */
     SILENT,
     KILL,
+    /** The nodes run on, and their packets are dropped. A frozen node's kernel still takes them. */
+    CUT,
     /** By somebody else's hand. */
     OUTSIDE
   }
@@ -76,9 +94,19 @@ public record RackLossPlan(
   public enum CoordinatorFate {
     SPARED,
     LOST_WITH_THE_RACK,
+    /** The rack also holds the leader of the catalog, which otherwise it does not. */
+    LOST_WITH_THE_CATALOG_LEADER,
     KILLED_IN_MID_RECOVERY,
     /** Up to whoever causes the fault. The figures show what happened. */
-    NOT_KNOWN
+    NOT_KNOWN;
+
+    Leaders.Held lostLeaders() {
+      return switch (this) {
+        case LOST_WITH_THE_RACK -> Leaders.Held.COORDINATOR;
+        case LOST_WITH_THE_CATALOG_LEADER -> Leaders.Held.BOTH;
+        case SPARED, KILLED_IN_MID_RECOVERY, NOT_KNOWN -> Leaders.Held.NEITHER;
+      };
+    }
   }
 
   /** The live load. */
@@ -129,11 +157,13 @@ public record RackLossPlan(
   public static RackLossPlan of(Shape shape, CoordinatorFate coordinator) {
     return new RackLossPlan(
         shape,
+        LoadSchema.KEPT_FOR_A_WEEK,
         0,
         Log.of(shape),
         new Loss(Extent.RACK, Fault.SILENT, coordinator),
         new Rate.OfTheShape(),
         1,
+        false,
         Timing.of(shape),
         NodeOptions.NONE);
   }

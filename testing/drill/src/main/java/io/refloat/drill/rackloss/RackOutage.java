@@ -8,7 +8,6 @@ import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.members.Team;
-import io.refloat.drill.rackloss.RackLossFigures.Seen;
 import io.refloat.drill.rackloss.RackLossFigures.Setup;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.rackloss.RackLossPlan.Extent;
@@ -24,8 +23,10 @@ import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The silent loss and the return of one rack, measured as {@link RackLossDrill} does, for a drill
@@ -40,24 +41,25 @@ public final class RackOutage {
   private final Loss loss;
   private final List<ServerStatus> servers;
   private final Strike.Result strike;
-  private long returnNanos;
-  private long healthyEvicted;
+  private @Nullable LossRecord ended;
 
   private RackOutage(DrillRun run, Site site, Loss loss, Duration warmUp)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException, ExecutionException {
     this.site = site;
     this.loss = loss;
     team = site.session().team();
     servers = site.session().liveServers();
-    strike = new Strike(run, site, servers, _ -> {}).carryOut(warmUp);
+    strike = new Strike(run, site, servers, false, _ -> {}).carryOut(warmUp);
     strike.blackout().checkAgainstPromise(run.violations());
   }
 
   /** Freezes a rack of a local cluster, and returns when its shards are back and it is dead. */
   public static RackOutage cause(DrillRun run, Stage stage, String rack, Duration warmUp)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException, ExecutionException {
     var loss = new Loss(Extent.RACK, Fault.SILENT, CoordinatorFate.NOT_KNOWN);
-    var site = new LocalSite(run, stage, loss, stage.cluster().layout().inRack(rack), _ -> {});
+    var site =
+        new LocalSite(
+            run, stage, loss, stage.cluster().layout().inRack(rack), Optional.empty(), _ -> {});
     var outage = new RackOutage(run, site, loss, warmUp);
     run.pass(warmUp, "live traffic while " + rack + " is silent");
     site.cutPower();
@@ -66,7 +68,7 @@ public final class RackOutage {
 
   /** Has somebody else take a rack away, and returns when its shards are back. */
   public static RackOutage await(DrillRun run, Session session, Outside outside, Duration warmUp)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException, ExecutionException {
     var site = new OutsideSite(run, session, outside, new Timing(warmUp, warmUp));
     var loss = new Loss(Extent.RACK, Fault.OUTSIDE, CoordinatorFate.NOT_KNOWN);
     return new RackOutage(run, site, loss, warmUp);
@@ -79,22 +81,19 @@ public final class RackOutage {
 
   /** When the rack was told to return. */
   public long returnNanos() {
-    return returnNanos;
+    return Objects.requireNonNull(ended).back().from();
   }
 
   public void bringBack() throws IOException, InterruptedException, ExecutionException {
-    Session session = site.session();
-    returnNanos = team.fromFirst("the end of the outage", Long.class, session.load()::now);
-    site.bringBack();
-    List<ServerStatus> healthy = servers.stream().filter(it -> !site.isDoomed(it)).toList();
-    healthyEvicted = team.fromFirst("the evicted", Long.class, () -> session.countGone(healthy));
+    var noBacklog = new Backlog.Built(List.of(), 0, Optional.empty());
+    ended = LossRecord.bringBack(site, servers, noBacklog, strike, List.of());
   }
 
   /** Takes this member's record of the whole drill, and looks only at this outage's part of it. */
   public RackLossFigures figures(
       History all, Shape shape, LoadPlan load, int dataMb, NodeOptions options)
       throws InterruptedException {
-    var around = new Window(faultNanos() - MARGIN.toNanos(), returnNanos + MARGIN.toNanos());
+    var around = new Window(faultNanos() - MARGIN.toNanos(), returnNanos() + MARGIN.toNanos());
     Recorder part = Recorder.inMemory(() -> 0);
     all.forEach(
         call -> {
@@ -103,14 +102,15 @@ public final class RackOutage {
           }
         });
     var own = new LoadReport(List.of(), 0, List.of(), List.of(), part.finish(), List.of());
-    var clockError = Duration.ofNanos(team.max("the clocks", team.clockError().toNanos()));
-    double awayS = Units.seconds(Duration.ofNanos(returnNanos - faultNanos()));
-    var noBacklog = new Backlog.Built(List.of(), 0, Optional.empty());
-    return RackLossFigures.of(
+
+    double awayS = Units.seconds(Duration.ofNanos(returnNanos() - faultNanos()));
+    var setup =
         new Setup(
             shape.toString(),
             servers.size(),
             load.shards(),
+            load.schema().maxAge().toSeconds(),
+            load.schema().rows(),
             dataMb,
             0,
             Skew.LOG_NORMAL,
@@ -119,11 +119,11 @@ public final class RackOutage {
             load.writesPerSecond(),
             team.size(),
             load.clients(),
+            false,
             0,
             awayS,
             options.lines(),
-            null),
-        new Seen(site.lostNodes(), noBacklog, strike, List.of(), healthyEvicted, clockError),
-        Experience.of(team, own, strike.blackout(), returnNanos));
+            null);
+    return Objects.requireNonNull(ended).backUntil(around.to()).figures(site.session(), setup, own);
   }
 }

@@ -5,6 +5,7 @@ import io.refloat.drill.stage.Usage;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +28,21 @@ interface Site {
   Optional<Usage> usage();
 
   /**
+   * Puts the leaders where the loss needs them, and lets {@code warmUp} pass if any had to move.
+   */
+  default void placeLeaders(Duration warmUp) throws IOException, InterruptedException {}
+
+  /** When the catalog had a new leader, if the last loss is known to have taken its old one. */
+  default Optional<Long> electionNanos() {
+    return Optional.empty();
+  }
+
+  /**
    * Has the servers lost, and sends each probe as soon as its server can no longer answer. Each
    * result comes when that probe's shards are back.
    */
-  List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException;
+  List<CompletableFuture<Fall>> lose(List<Probe> probes)
+      throws InterruptedException, ExecutionException;
 
   /** What the survivors have spent since just before the fault, if they are within reach. */
   Optional<Usage> spentSinceFault();

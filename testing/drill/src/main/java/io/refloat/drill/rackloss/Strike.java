@@ -3,20 +3,19 @@ package io.refloat.drill.rackloss;
 import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.DrillRun;
-import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.ClientWaits;
 import io.refloat.drill.members.Team;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossFigures.Phases;
 import io.refloat.drill.rackloss.Recoveries.Work;
 import io.refloat.drill.stage.Effort;
 import io.refloat.drill.stage.Session;
-import io.refloat.drill.stage.Session.Holding;
 import io.refloat.drill.stage.Usage;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,98 +28,69 @@ import java.util.function.Consumer;
  */
 final class Strike {
   private static final Duration SHOW_EVERY = Duration.ofMillis(50);
-  private static final int REHEARSALS = 5;
 
   private final DrillRun run;
   private final Site site;
   private final Session session;
   private final Team team;
   private final List<ServerStatus> doomed;
+  private final List<ServerStatus> survivors;
   private final List<ServerStatus> surveyed;
+  private final Prober prober;
   private final Consumer<Event> audience;
 
   /**
    * What was measured.
    *
-   * @param rehearsal how long the probe took with no fault
+   * @param waits of this member's clients, from just before the fault
    * @param calm the survivors' work before the fault
    * @param spent by the survivors, from just before the fault until just after the blackout
    */
-  record Result(Duration rehearsal, Effort calm, Blackout blackout, Optional<Usage> spent) {}
+  record Result(
+      Prober.Rehearsals rehearsals,
+      ClientWaits waits,
+      Effort calm,
+      Blackout blackout,
+      Optional<Long> electionNanos,
+      Optional<Usage> spent) {}
 
-  Strike(DrillRun run, Site site, List<ServerStatus> servers, Consumer<Event> audience) {
+  Strike(
+      DrillRun run,
+      Site site,
+      List<ServerStatus> servers,
+      boolean sharedProbe,
+      Consumer<Event> audience) {
     this.run = run;
     this.site = site;
     this.audience = audience;
     session = site.session();
     team = session.team();
     doomed = servers.stream().filter(site::isDoomed).toList();
-    surveyed = servers.stream().filter(it -> team.isFirst() && !site.isDoomed(it)).toList();
+    survivors = servers.stream().filter(it -> !site.isDoomed(it)).toList();
+    surveyed = team.isFirst() ? survivors : List.of();
+    prober = new Prober(session, sharedProbe);
   }
 
   /** Takes what is left of the warm-up. The rehearsal's bursts come early, to leave a calm end. */
-  Result carryOut(Duration warmUp) throws InterruptedException, ExecutionException {
+  Result carryOut(Duration warmUp) throws IOException, InterruptedException, ExecutionException {
     List<Address> watched = team.isFirst() ? session.coordinators() : List.of();
     try (var coordinators = new CoordinatorWatch(session, watched)) {
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
-      Duration rehearsal = rehearse();
+      Prober.Rehearsals rehearsals = prober.rehearse(doomed, survivors);
       List<InspectReply> early = session.inspector().survey(surveyed);
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
 
-      List<Probe> probes = makeProbes();
+      site.placeLeaders(warmUp);
+      List<Probe> probes = prober.makeProbes(doomed);
       List<InspectReply> before = session.inspector().survey(surveyed);
       Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
       run.step("before the fault, " + calm);
+      ClientWaits waits = session.load().watchClients();
       List<Fall> own = awaitBack(probes, site.lose(probes));
       Optional<Usage> spent = site.spentSinceFault();
-      return new Result(rehearsal, calm, blackoutOf(own, before, coordinators), spent);
+      Blackout blackout = blackoutOf(own, before, coordinators);
+      return new Result(rehearsals, waits, calm, blackout, site.electionNanos(), spent);
     }
-  }
-
-  /**
-   * Runs the probe with no fault, and gives how long it took the last time. It reaches only servers
-   * that are to be lost, so it warms this process and nothing that the recovery uses.
-   */
-  private Duration rehearse() throws InterruptedException {
-    List<Probe> probes = makeProbes();
-    long took = 0;
-    for (int round = 0; round < REHEARSALS; round++) {
-      if (round > 0) {
-        probes.forEach(Probe::renew);
-      }
-      long from = session.load().now();
-      var sent = probes.stream().map(Probe::send).toList();
-      took =
-          sent.stream()
-              .flatMap(orphans -> orphans.join().stream())
-              .mapToLong(orphan -> orphan.backNanos() - from)
-              .max()
-              .orElse(0);
-    }
-    return Duration.ofNanos(team.max("the rehearsal", took));
-  }
-
-  /** For this member's part of the orphans, which lie on as few servers as can be. */
-  private List<Probe> makeProbes() throws InterruptedException {
-    List<Holding> holdings = session.holdingsOf(doomed);
-    long all = holdings.stream().mapToInt(holding -> holding.shards().size()).sum();
-    var probes = new ArrayList<Probe>();
-    long counted = 0;
-    for (int server = 0; server < doomed.size(); server++) {
-      var own = new ArrayList<RowRange>();
-      for (RowRange shard : holdings.get(server).shards()) {
-        if (counted++ * team.size() / all == team.member()) {
-          own.add(shard);
-        }
-      }
-      if (!own.isEmpty()) {
-        probes.add(new Probe(session.load(), doomed.get(server), own));
-      }
-    }
-    if (all == 0) {
-      throw new IllegalStateException("the servers to be lost have no shard of the drill's table");
-    }
-    return probes;
   }
 
   private List<Fall> awaitBack(List<Probe> probes, List<CompletableFuture<Fall>> falls)

@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 final class Vigil {
   private static final Duration EVERY = Duration.ofMillis(10);
 
-  /** Far less than the coordinator waits, so the probe is on its way before any shard is back. */
+  /** Less than any detection takes, so the probe is on its way before any shard is back. */
+  private static final Duration UNTIL_PROBING = Duration.ofMillis(100);
+
+  /** A server that answers within this has only stalled. */
   private static final Duration SILENCE = Duration.ofMillis(500);
 
   private final DrillRun run;
@@ -42,7 +45,7 @@ final class Vigil {
   Fall keep(Duration longest) throws InterruptedException {
     long deadline = session.load().now() + longest.toNanos();
     while (true) {
-      while (answers()) {
+      while (answers(UNTIL_PROBING)) {
         if (lastAnsweredNanos > deadline) {
           throw new IllegalStateException(
               "no fault came within %d s: %s still answers".formatted(longest.toSeconds(), name()));
@@ -55,7 +58,6 @@ final class Vigil {
         return new Fall(Victim.of(lastAnswer), lastAnsweredNanos, probedNanos, orphans.join());
       }
       run.step(name() + " answers again, so that was not the fault");
-      probe.renew();
     }
   }
 
@@ -63,17 +65,17 @@ final class Vigil {
   private boolean staysSilentThrough(CompletableFuture<?> probing) throws InterruptedException {
     for (boolean over = false; !over; ) {
       over = probing.isDone();
-      if (answers()) {
+      if (answers(SILENCE)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean answers() throws InterruptedException {
+  private boolean answers(Duration within) throws InterruptedException {
     Thread.sleep(EVERY);
     long sentNanos = session.load().now();
-    Optional<InspectReply> answer = inspector.ask(probe.server(), SILENCE).join();
+    Optional<InspectReply> answer = inspector.ask(probe.server(), within).join();
     if (answer.isPresent()) {
       lastAnswer = answer.get();
       lastAnsweredNanos = sentNanos;

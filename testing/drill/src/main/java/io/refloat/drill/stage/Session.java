@@ -44,6 +44,7 @@ public sealed class Session implements AutoCloseable permits Stage {
   private final Team team;
   private final Network network = new GrpcNetwork();
   private final List<RefloatClient> clients;
+  private final RefloatClient idleClient;
   private final Path history;
   private final String table;
   private final Load load;
@@ -75,6 +76,7 @@ public sealed class Session implements AutoCloseable permits Stage {
         Stream.generate(() -> detour.apply(RefloatClient.connect(coordinators, CLIENT)))
             .limit(plan.clients())
             .toList();
+    idleClient = detour.apply(RefloatClient.connect(coordinators, CLIENT));
     history = Files.createTempFile(Files.createDirectories(folder), "history", ".bin");
     run.step("creating a table of %,d shards".formatted(plan.shards()));
     table = team.fromFirst("the new table", String.class, () -> createTable(plan));
@@ -104,6 +106,11 @@ public sealed class Session implements AutoCloseable permits Stage {
 
   public Admin admin() {
     return clients.getFirst().admin();
+  }
+
+  /** One more client, which carries none of the load. */
+  public RefloatClient idleClient() {
+    return idleClient;
   }
 
   public List<Address> coordinators() {
@@ -178,6 +185,7 @@ public sealed class Session implements AutoCloseable permits Stage {
 
   private void disconnect() {
     clients.forEach(RefloatClient::close);
+    idleClient.close();
     network.close();
   }
 }

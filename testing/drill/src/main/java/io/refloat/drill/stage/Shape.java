@@ -11,6 +11,8 @@ public enum Shape {
   TINY(4, 4, 200, 2_000, 200, 16, 2),
   /** As in the measurements of HBase. */
   SMALL(4, 12, 1_200, 10_000, 200, 256, 24),
+  /** Three zones of a cloud, each named as one rack, with a third of every kind of node. */
+  ZONES(3, 12, 4_800, 20_000, 200, 256, 24),
   /** Gives each survivor of a lost rack the same work as at Tidewell. Needs 32 cores. */
   TWENTIETH(15, 30, 12_000, 100_000, 64, 2_048, 64),
   /** Tidewell itself. */
@@ -49,7 +51,7 @@ public enum Shape {
           "the shape '%s' needs about %d GiB of memory, and this machine has %d"
               .formatted(this, memoryGib, available));
     }
-    return new ClusterShape(racks, servers, servers, 2);
+    return new ClusterShape(racks, servers, servers, this == ZONES ? racks : 2);
   }
 
   public int servers() {

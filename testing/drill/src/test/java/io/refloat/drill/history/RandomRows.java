@@ -63,7 +63,7 @@ final class RandomRows {
         switch (kind) {
           case PUT, CHECK_AND_PUT -> instant;
           case INCREMENT -> state + 1;
-          case DELETE -> Call.ABSENT;
+          case DELETE, EXPIRY -> Call.ABSENT;
           case GET, SCAN, SCANNED -> state;
         };
     Outcome outcome =

@@ -127,6 +127,7 @@ class RowCheckTest {
     boolean unknown = call.outcome() == Outcome.UNKNOWN;
     return switch (call.kind()) {
       case PUT, DELETE -> someOrderFits(rest, call.value());
+      case EXPIRY -> call.argument() == state && someOrderFits(rest, Call.ABSENT);
       case INCREMENT -> (unknown || call.value() == state + 1) && someOrderFits(rest, state + 1);
       case CHECK_AND_PUT ->
           call.outcome() == Outcome.NOT_MET

@@ -7,6 +7,7 @@ import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossFigures;
 import io.refloat.drill.rackloss.RackLossPlan;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
+import io.refloat.drill.rackloss.RackLossResult;
 import io.refloat.drill.stage.Shape;
 import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.CoordinatorView;
@@ -72,7 +73,7 @@ public final class DemoCommand extends DrillSubcommand {
       return super.text(verdict);
     }
     Drill.Findings findings = verdict.findings().orElseThrow();
-    var figures = (RackLossFigures) findings.figures();
+    RackLossFigures figures = ((RackLossResult) findings.figures()).first();
     return """
     Blackout: %.2f s from the fault, %.2f s from its detection.
     %,d edits were replayed. Requests for other shards took %.0f ms at p99 meanwhile.

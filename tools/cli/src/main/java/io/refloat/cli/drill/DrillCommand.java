@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       ChaosCommand.class,
       HostileCommand.class,
       FailoverCommand.class,
+      FalseAlarmsCommand.class,
       RollingRestartCommand.class,
       SimulationCommand.class,
       WitnessCommand.class,

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Output;
 import io.refloat.drill.Drill;
+import io.refloat.drill.load.LoadSchema;
+import io.refloat.drill.load.RowStyle;
 import io.refloat.drill.load.Skew;
 import io.refloat.drill.rackloss.Outside;
 import io.refloat.drill.rackloss.RackLossDrill;
@@ -33,7 +35,8 @@ import picocli.CommandLine.Option;
     name = "rack-loss",
     description = "Lose a rack under live traffic, measure the blackout, and check every write.",
     footer = {
-      "refloat drill rack-loss --shape small --with-coordinator --json",
+      "refloat drill rack-loss --shape small --with-leaders --json",
+      "refloat drill rack-loss --shape zones --fault cut --rows metrics --clients 400 --losses 3",
       "refloat drill rack-loss --lose server --fault kill",
       "refloat drill rack-loss --load-percent 70 --repair --observe 30s",
       "refloat drill rack-loss --fault outside --cluster c1:7300,c2:7300 --shape full --servers 120"
@@ -55,6 +58,26 @@ final class RackLossCommand extends MeasuringSubcommand {
       paramLabel = "N",
       description = "What each server has in files before the log is built. Default: 0.")
   private int dataMb;
+
+  @Option(
+      names = "--max-age",
+      paramLabel = "TIME",
+      description =
+          "The table's limit on age, or 0 for none. Some cells are dated so as to expire during the"
+              + " drill; a limit under a day applies to those alone. Default: 7d.")
+  private Duration maxAge = LoadSchema.KEPT_FOR_A_WEEK.maxAge();
+
+  @Option(
+      names = "--rows",
+      paramLabel = "KIND",
+      description = "plain, or metrics: each new row has twenty cells of 8 bytes. Default: plain.")
+  private RowStyle rows = RowStyle.PLAIN;
+
+  @Option(
+      names = "--losses",
+      paramLabel = "N",
+      description = "Lose the same nodes N times, with their shards and a new log. Default: 1.")
+  private int losses = 1;
 
   @Option(
       names = "--skew",
@@ -87,7 +110,9 @@ final class RackLossCommand extends MeasuringSubcommand {
   @Option(
       names = "--fault",
       paramLabel = "HOW",
-      description = "silent, kill or outside. Default: silent.")
+      description =
+          "silent (stopped), kill, cut (packets are dropped; needs Linux and gcc) or outside."
+              + " Default: silent.")
   private Fault fault = Fault.SILENT;
 
   /**
@@ -97,6 +122,25 @@ final class RackLossCommand extends MeasuringSubcommand {
    */
   @Option(names = "--with-coordinator", description = "The rack holds the active coordinator.")
   private boolean withCoordinator;
+
+  /**
+   * Off by default. It adds an election and a takeover to the blackout. It is off because few racks
+   * hold both leaders. Turn it on to time the worst rack to lose. See journal/drill-real-tables.md.
+   */
+  @Option(
+      names = "--with-leaders",
+      description = "The rack holds the active coordinator and the catalog's leader.")
+  private boolean withLeaders;
+
+  /**
+   * Off by default. It measures the blackout as eca08f7b and earlier builds did. It is off because
+   * the probe then also waits among the load's requests. Turn it on to compare with such a build.
+   * See journal/drill-cheap-probe.md.
+   */
+  @Option(
+      names = "--shared-probe",
+      description = "Send the probe through the load's clients, and not through one of its own.")
+  private boolean sharedProbe;
 
   /**
    * Off by default. It shows that a standby finishes a recovery that has begun; the journal has no
@@ -140,9 +184,23 @@ final class RackLossCommand extends MeasuringSubcommand {
 
   @Override
   protected Drill drill() {
-    var loss = new Loss(extent, fault, coordinatorFate());
+    if (storage() == StorageKind.HDFS && (withLeaders || fault == Fault.CUT)) {
+      throw new CommandFailure(
+          "--with-leaders and --fault cut need the file service; omit --storage");
+    }
+    var loss = new Loss(extent, fault, coordinatorFate(), losses);
     var plan =
-        new RackLossPlan(shape(), dataMb, log(), loss, rate(), clients.get(), timing(), options());
+        new RackLossPlan(
+            shape(),
+            new LoadSchema(maxAge, rows),
+            dataMb,
+            log(),
+            loss,
+            rate(),
+            clients.get(),
+            sharedProbe,
+            timing(),
+            options());
     Optional<Outside> given =
         outside.get(fault == Fault.OUTSIDE, members.remote(givenAddresses(), shape(), scratch()));
     return new RackLossDrill(plan, given, this::tell);
@@ -196,16 +254,20 @@ final class RackLossCommand extends MeasuringSubcommand {
 
   private CoordinatorFate coordinatorFate() {
     if (fault == Fault.OUTSIDE) {
-      if (withCoordinator || killCoordinator || extent != Extent.RACK) {
+      if (withCoordinator || withLeaders || killCoordinator || extent != Extent.RACK) {
         throw new CommandFailure(
             "with --fault outside you take nodes away yourself, and the result shows which"
-                + " coordinators were active; omit --lose, --with-coordinator and"
-                + " --kill-coordinator");
+                + " coordinators were active; omit --lose, --with-coordinator,"
+                + " --with-leaders and --kill-coordinator");
       }
       return CoordinatorFate.NOT_KNOWN;
     }
-    if (withCoordinator && killCoordinator) {
-      throw new CommandFailure("give either --with-coordinator or --kill-coordinator");
+    if ((withCoordinator || withLeaders) && killCoordinator) {
+      throw new CommandFailure(
+          "--kill-coordinator cannot go with --with-coordinator or --with-leaders");
+    }
+    if (withLeaders) {
+      return CoordinatorFate.LOST_WITH_THE_CATALOG_LEADER;
     }
     if (withCoordinator) {
       return CoordinatorFate.LOST_WITH_THE_RACK;

@@ -1,0 +1,133 @@
+package io.refloat.drill.load;
+
+import io.refloat.drill.history.Call;
+import io.refloat.drill.members.Team;
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+
+/**
+ * Writes cells that expire within seconds, among the other rows. Under a long limit on age they are
+ * dated nearly that far back. Each expiry goes into the history as a delete that must take effect
+ * at one instant near its time, so the ordinary check finds a cell that any get or scan missed
+ * early, showed late or showed again.
+ */
+final class ExpiringRows {
+  /** By which docs/promises.md lets an expiry be early or late. */
+  private static final long SLACK = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration LONGEST_LIFE = Duration.ofSeconds(10);
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  /** From a cell's expiry, the seconds in which it is read: two where the answer is not free. */
+  private static final List<Long> LOOKS = List.of(-SLACK - SECOND, -SECOND, 0L, SECOND, SLACK);
+
+  private static final int ONE_FOLLOWED_IN = 5;
+  private static final int ONE_WRITE_IN = 100;
+  private static final int FEWEST_PER_SECOND = 25;
+
+  private final Environment environment;
+  private final Requests requests;
+  private final Ledger ledger;
+  private final Duration maxAge;
+  private final LongAdder written = new LongAdder();
+  private final LongAdder seenToExpire = new LongAdder();
+
+  /** A get to be sent. All those of a row share {@code shown}. */
+  private record Look(long due, long row, AtomicBoolean shown) {}
+
+  ExpiringRows(Environment environment, Requests requests, Ledger ledger, Duration maxAge) {
+    this.environment = environment;
+    this.requests = requests;
+    this.ledger = ledger;
+    this.maxAge = maxAge;
+  }
+
+  /**
+   * Adds about a hundredth to the traffic until the crew stops, if the table has a limit on age.
+   */
+  void start(Crew crew, int writesPerSecond, KeySpread spread, SplittableRandom random) {
+    if (maxAge.isPositive()) {
+      long gap = SECOND / Math.max(writesPerSecond / ONE_WRITE_IN, FEWEST_PER_SECOND);
+      SplittableRandom own = random.split();
+      crew.start("expiring-rows", () -> send(crew, gap, spread, own));
+    }
+  }
+
+  /** Puts a cell that is at the end of its life just after {@code row}, for a scan to pass over. */
+  CompletableFuture<?> plantAfter(long row) {
+    return maxAge.isPositive()
+        ? put(RowKind.EXPIRING.rowAt(row), 0, ledger.now())
+        : CompletableFuture.completedFuture(row);
+  }
+
+  ExpiryCounts countsOf(Team team) throws InterruptedException {
+    return new ExpiryCounts(
+        team.sum("the expiring cells", written.sum()),
+        team.sum("the expired cells", seenToExpire.sum()));
+  }
+
+  private void send(Crew crew, long gap, KeySpread spread, RandomGenerator random)
+      throws InterruptedException {
+    Queue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::due));
+    for (long due = ledger.now(); !crew.isStopping(); due += gap) {
+      long row = RowKind.EXPIRING.rowAt(spread.place(random));
+      long life = Math.min(random.nextLong(LONGEST_LIFE.toNanos()), maxAge.toNanos());
+      put(row, life, due);
+      if (random.nextInt(ONE_FOLLOWED_IN) == 0) {
+        var shown = new AtomicBoolean();
+        for (long offset : LOOKS) {
+          if (life + offset > 0) {
+            looks.add(new Look(due + life + offset + random.nextLong(SECOND), row, shown));
+          }
+        }
+      }
+      while (!looks.isEmpty() && looks.element().due() <= due) {
+        look(looks.remove(), due);
+      }
+      crew.sleep(Duration.ofNanos(Math.max(due + gap - ledger.now(), 0)));
+    }
+  }
+
+  /** A cell that is to live for the whole limit gets its timestamp from the server. */
+  private CompletableFuture<Void> put(long row, long lifeNanos, long due) {
+    long backMicros = TimeUnit.NANOSECONDS.toMicros(maxAge.toNanos() - lifeNanos);
+    long before = ledger.now();
+    long timestamp = environment.wallMicros() - backMicros;
+    CompletableFuture<Call> sent =
+        backMicros == 0
+            ? requests.put(row, RowFormat.Shape.ONE_CELL, due)
+            : requests.putDated(row, timestamp, due);
+    return ledger
+        .record(
+            sent,
+            (answered, _) -> {
+              Call put = Objects.requireNonNull(answered);
+              long stampedBy = backMicros == 0 ? put.returned() : put.invoked();
+              return put.expiring(before + lifeNanos - SLACK, stampedBy + lifeNanos + SLACK);
+            })
+        .thenAccept(expiry -> written.add(expiry.outcome() == Call.Outcome.OK ? 1 : 0));
+  }
+
+  private void look(Look look, long due) {
+    requests
+        .get(look.row(), due)
+        .thenAccept(
+            get -> {
+              boolean there = get.value() != Call.ABSENT;
+              if (get.outcome() == Call.Outcome.OK && look.shown().getAndSet(there) && !there) {
+                seenToExpire.increment();
+              }
+            });
+  }
+}

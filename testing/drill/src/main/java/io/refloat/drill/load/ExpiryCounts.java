@@ -1,0 +1,8 @@
+package io.refloat.drill.load;
+
+/**
+ * The cells that were written to expire within seconds. The check covers them all.
+ *
+ * @param seenToExpire those that one get found and a later one did not. Gets follow a fifth of them
+ */
+public record ExpiryCounts(long written, long seenToExpire) {}

@@ -1,0 +1,42 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
+import io.refloat.drill.rackloss.Recoveries.Times;
+import io.refloat.drill.rackloss.Recoveries.Work;
+import io.refloat.drill.stage.Units;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A point of a recovery, and how long after the fault the first and the last of its kind came. */
+public record Milestone(String event, double firstS, double lastS) {
+  /** In the order of the work. What did not happen, such as a takeover, is left out. */
+  static List<Milestone> timeline(Strike.Result strike, Experience load) {
+    Blackout blackout = strike.blackout();
+    var events = new LinkedHashMap<String, Stream<Long>>();
+    events.put("probe_sent", blackout.falls().stream().map(Fall::probedNanos));
+    events.put("catalog_leader_elected", strike.electionNanos().stream());
+    events.put("coordinator_active", blackout.reigns().stream().map(Reign::fromNanos));
+    events.put("server_declared_dead", blackout.recoveries().stream().map(Times::detectedNanos));
+    events.put("log_fenced", blackout.recoveries().stream().map(Times::fencedNanos));
+    events.put("heir_has_read_logs", blackout.survivorsWork().stream().map(Work::tailsReadNanos));
+    events.put("opens_recorded", blackout.recoveries().stream().map(Times::openedNanos));
+    events.put("shard_back", blackout.orphans().stream().map(Fall.Orphan::backNanos));
+    events.put(
+        "backlog_answered", Stream.of(blackout.faultNanos() + load.untilAllAnswered().toNanos()));
+    var timeline = new ArrayList<Milestone>();
+    events.forEach(
+        (event, nanos) -> {
+          List<Duration> times =
+              nanos.map(blackout::sinceFault).filter(Duration::isPositive).sorted().toList();
+          if (!times.isEmpty()) {
+            timeline.add(
+                new Milestone(
+                    event, Units.seconds(times.getFirst()), Units.seconds(times.getLast())));
+          }
+        });
+    return timeline;
+  }
+}

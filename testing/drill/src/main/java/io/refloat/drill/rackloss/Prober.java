@@ -1,0 +1,100 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.Canaries;
+import io.refloat.drill.members.Team;
+import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Session.Holding;
+import io.refloat.protocol.admin.ServerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** Makes this member's probes, and finds out what they cost with no fault. */
+final class Prober {
+  private static final int REHEARSALS = 5;
+
+  private final Session session;
+  private final Team team;
+  private final boolean shared;
+
+  /**
+   * How long each rehearsal took.
+   *
+   * @param onSurvivors for as many shards, spread over the survivors as the orphans will be
+   */
+  record Rehearsals(List<Duration> onDoomed, List<Duration> onSurvivors) {}
+
+  /** Unless it is {@code shared} with the load, the probe has a client of its own. */
+  Prober(Session session, boolean shared) {
+    this.session = session;
+    this.shared = shared;
+    team = session.team();
+  }
+
+  /** For this member's part of the orphans, which lie on as few servers as can be. */
+  List<Probe> makeProbes(List<ServerStatus> doomed) throws InterruptedException {
+    List<Holding> holdings = session.holdingsOf(doomed);
+    long all = holdings.stream().mapToInt(holding -> holding.shards().size()).sum();
+    if (all == 0) {
+      throw new IllegalStateException("the servers to be lost have no shard of the drill's table");
+    }
+    var probes = new ArrayList<Probe>();
+    long counted = 0;
+    for (int server = 0; server < doomed.size(); server++) {
+      var own = new ArrayList<RowRange>();
+      for (RowRange shard : holdings.get(server).shards()) {
+        if (counted++ * team.size() / all == team.member()) {
+          own.add(shard);
+        }
+      }
+      if (!own.isEmpty()) {
+        probes.add(new Probe(session.load(), doomed.get(server), own, plant(own)));
+      }
+    }
+    return probes;
+  }
+
+  /**
+   * Runs the probe with no fault. That warms this process, and connects the probe's client to every
+   * heir, as a client in use is. The survivors see only requests of kinds that the load sends too.
+   */
+  Rehearsals rehearse(List<ServerStatus> doomed, List<ServerStatus> survivors)
+      throws InterruptedException {
+    List<Probe> probes = makeProbes(doomed);
+    int each = Math.ceilDiv(probes.stream().mapToInt(Probe::shards).sum(), survivors.size());
+    Canaries spread =
+        plant(
+            session.holdingsOf(survivors).stream()
+                .flatMap(holding -> holding.shards().stream().limit(each))
+                .toList());
+    return new Rehearsals(
+        time(() -> backTimesOf(probes)),
+        time(() -> spread.awaitBack().stream().mapToLong(outage -> outage.window().to())));
+  }
+
+  private static LongStream backTimesOf(List<Probe> probes) {
+    var sent = probes.stream().map(Probe::send).toList();
+    return sent.stream()
+        .flatMap(orphans -> orphans.join().stream())
+        .mapToLong(Fall.Orphan::backNanos);
+  }
+
+  private List<Duration> time(Supplier<LongStream> probing) throws InterruptedException {
+    var times = new ArrayList<Duration>();
+    for (int round = 0; round < REHEARSALS; round++) {
+      long from = session.load().now();
+      long took = probing.get().max().orElse(from) - from;
+      times.add(Duration.ofNanos(team.max("a rehearsal", took)));
+    }
+    return times;
+  }
+
+  private Canaries plant(List<RowRange> shards) {
+    return shared
+        ? session.load().plantCanaries(shards)
+        : session.load().plantCanaries(shards, session.idleClient());
+  }
+}

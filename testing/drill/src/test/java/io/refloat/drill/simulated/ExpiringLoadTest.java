@@ -1,0 +1,64 @@
+package io.refloat.drill.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.drill.history.Promise;
+import io.refloat.drill.history.Violation;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.LoadSchema;
+import io.refloat.drill.load.RowStyle;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The load's expiring cells, on real servers. Another limit than the load knows of plays a bug. */
+class ExpiringLoadTest {
+  private static final Duration WEEK = Duration.ofDays(7);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P7D", "PT6S"})
+  void cellsExpireOnTimeThroughTheLossOfAServer(Duration maxAge) {
+    PlainCluster.run(
+        cluster -> {
+          try (Load load = loadOn(cluster, maxAge)) {
+            load.startTraffic();
+            cluster.sleep(Duration.ofSeconds(8));
+            cluster.kill("server-1");
+            cluster.sleep(Duration.ofSeconds(12));
+
+            assertThat(load.verify().violations()).isEmpty();
+            assertThat(load.expiryCounts().seenToExpire()).isGreaterThan(20);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-8, 8})
+  void cellsThatExpireSomeSecondsEarlyOrLateAreCaught(int seconds) {
+    PlainCluster.run(
+        cluster -> {
+          try (Load load = loadOn(cluster, WEEK)) {
+            Family wrong = Family.named("e").withMaxAge(WEEK.plusSeconds(seconds));
+            cluster
+                .client
+                .admin()
+                .run(OperationRequest.alterTable("load", List.of(wrong), List.of()));
+            load.startTraffic();
+            cluster.sleep(Duration.ofSeconds(12));
+
+            assertThat(load.verify().violations())
+                .extracting(Violation::promise)
+                .containsOnly(Promise.LATEST_WRITE);
+          }
+        });
+  }
+
+  private static Load loadOn(PlainCluster cluster, Duration maxAge) {
+    LoadPlan plan = LoadPlan.of(1, 6, 20).withSchema(new LoadSchema(maxAge, RowStyle.PLAIN));
+    return Load.create(cluster.simulation.driver(), cluster.client, plan);
+  }
+}
