@@ -125,6 +125,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Mutual TLS, and roles from certificates](security.md)
 - [The gateway: changing a row atomically by any filter](gateway-atomic-rows.md)
 - [The gateway: bounding callers that we did not write](gateway-bounds.md)
+- [A table has the granularity that it reports](gateway-granularity.md)
 - [The web console](console.md)
 - [Metrics, health checks and the configuration file](metrics.md)
 - [A local cluster: finding processes, choosing ports, leaving nothing behind](localcluster-processes.md)
@@ -196,12 +197,6 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
 | F60 | [On three racks, an append can wait just over a second when a rack loses power](bug-append-waits-over-a-second-on-three-racks.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
-| G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
-| G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
-| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | open |
-| G23 | [A gateway's scan for a rare column does not say how far it has come](bug-gateway-scan-shows-no-progress.md) | open |
-| G24 | [Through a gateway, a very large batch for one row never ends](bug-large-batch-for-one-row-never-ends.md) | open |
-| K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](bug-starved-catalog-commits-nothing.md) | open |
@@ -327,6 +322,13 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G20 | [A write could be begun after its caller's deadline had passed](bug-write-begun-after-its-deadline.md) | fixed |
 | G21 | [The manual said that a write was not applied after errors that the caller's own gRPC makes up](bug-manual-took-callers-errors-for-refusals.md) | fixed |
 | G22 | [A gateway's scan went on after its caller had left, and failed if a family was dropped](bug-gateway-scan-outlived-its-caller.md) | fixed |
+| G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | fixed |
+| G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | fixed |
+| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | fixed |
+| G23 | [A gateway's scan for a rare column does not say how far it has come](bug-gateway-scan-shows-no-progress.md) | fixed |
+| G24 | [Through a gateway, a very large batch for one row never ends](bug-large-batch-for-one-row-never-ends.md) | fixed |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | fixed |
+| U8 | [A gateway took a misspelt family for an empty one](bug-misspelt-family-read-as-empty.md) | fixed |
 | G40 (a fault of the drills) | [A drill called a request invalid when its gateway died](bug-drill-called-a-closed-connection-invalid.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |

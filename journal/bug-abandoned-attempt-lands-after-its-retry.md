@@ -1,15 +1,14 @@
 # Through a gateway, an abandoned attempt can land after its retry
 
-Id: K18. Status: open.
+Id: K18. Status: fixed.
 
 Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
 
-The gateway's own part in this is fixed. What is left cannot be, as long as Bigtable's clients send no token.
+An attempt is no longer begun after its deadline. [What remains](#what-is-bigtables-own) follows from Bigtable's protocol.
 
-## What a user sees
+## How it showed
 
 A Bigtable client gives up on a delete or a put, and sends it again. If the network, or a paused gateway or server, has only held the first attempt up, it can still take effect later, and undo what was written in between.
-Give each attempt a deadline of over 70 s and each put a later timestamp than the last, or use Refloat's own client, whose retries are applied exactly once.
 
 ## What was fixed
 
@@ -27,18 +26,42 @@ if that gateway has meanwhile told the shard that it has finished with it. In a 
 
 **Cost.** A write whose caller has left is now less likely to be applied. It was never promised to be.
 
-## Why the rest has no fix
+## The wrong guess
 
-Take two histories. In one, a delete is held up on its way to the gateway, its caller sends it again and writes a value, and then the first arrives.
-In the other, the caller deletes, writes the value, and really deletes again. The gateways receive the same bytes in the same order, since a request has no id, and its deadline is given only as the time that is left.
-The last delete must be applied in the second history, so it is in the first. The caller's cancellation travels behind the request, and comes too late.
+We argued that the rest had no fix, because clients send nothing that they knew when an attempt began. We had read the requests and not their headers.
+Google's Java client, and so `bigtable-hbase`, sends `bigtable-client-attempt-epoch-usec`. With `grpc-timeout` that is an absolute deadline, on the caller's clock.
 
-The gateway could ask the caller's connection whether it still waits, with a ping, before it writes. But the caller may give up just after it has answered, and the gateway may be paused just after it has heard.
-Only the shard can make the last check, and it needs something that the caller knew when it *began* the attempt, such as an id or an absolute deadline. Bigtable's clients send neither.
+## From the caller to the gateway
 
-`AbandonedAttemptTest.anAttemptThatTheNetworkHeldUpIsNotAppliedAfterItsRetry` shows it, and is expected to fail.
+`CallerClock` keeps, for each connection, the least difference between an attempt's arrival and its stated beginning. Whatever an attempt shows above that is taken off its timeout. The hard part is when the least may *rise*.
 
-## The part between a gateway and a server
+| rule | what goes wrong |
+|---|---|
+| Trust the caller's clock | A caller that is behind by its timeout is refused for ever |
+| The least of the last minute | After an idle minute, and on a new connection, a late attempt is its own measure and passes |
+| Learn from each refusal | Of two attempts that were held up together, the second passes |
+| **Start from equal clocks, and rise only on proof** | A caller whose clock is behind may be asked once to come again |
+
+There are two proofs. No attempt was sent before its connection was made, which clears a caller whose first write follows its connecting. And an attempt that seems to have spent over half of its timeout is answered `UNAVAILABLE`, with `RetryInfo` and a routing cookie that holds the gateway's time.
+The client then repeats it at once, even an increment, and returns the cookie, which bounds the new attempt's age. `CallersClockTest` shows that with the real client, whose program sees no error.
+A library too old for cookies is believed once all its attempts have seemed late for 3 s. Until then it sees errors, and two long delays in a row can deceive it. `HeldUpAttemptTest` has the cases.
+
+## From the gateway to the server
+
+A server counted a change's timeout from when it *read* the request, so time in the network or in a paused server was free. Now each reply to a gateway has a reading of the server's monotonic clock.
+The next request says when it was sent by that clock, and `TransitTime` takes the difference off its timeouts. No wall clock is involved, and the server keeps no state.
+A gateway without a reading from the last 10 s is refused with one, which costs a round trip. Refloat's own clients do not take part. `HeldUpWriteTest` pauses a server with a delete in its socket.
+
+## What is Bigtable's own
+
+Take two histories. In one, a delete is held up, its caller sends it again and writes a value, and then the first arrives. In the other, that first delete is another caller's, and still awaited.
+A request has no id, so only its deadline can tell them apart. It cannot in these cases:
+
+- The caller gave up *before* the deadline, because its connection broke or it cancelled. `AbandonedAttemptTest.anAttemptThatIsGivenUpBeforeItsDeadlineCanStillLandAfterItsRetry` shows it.
+- The client does not say when it began, as with Node's and with every change to a table. The timeout then counts from the arrival at the gateway.
+- The clocks mislead: the caller's is set forward just before the attempt, a proxy puts callers with different clocks on one connection, or the receiving machine is suspended so that its monotonic clock stands still.
+
+## Other ways that we weighed for the part between a gateway and a server
 
 The copy that is held up may also be the gateway's own. The gateway answers `DEADLINE_EXCEEDED` after 70 s, or its caller leaves, while that copy is in the network or in a paused server.
 The shard refuses it only if the same gateway has since sent it a write, at a time when it had no older request open. We went through four ways to close this part, on paper, and built none.
@@ -57,7 +80,7 @@ And a caller could rely on nothing more than now, because when its deadline pass
 A gateway gave its own 70 s there, whatever its caller's deadline, so a busy server could begin a write a minute after its caller had tried again. It now gives what is left of the caller's deadline.
 `AbandonedAttemptTest.theStoreIsToldOnlyTheTimeThatTheCallerHasLeft` fails without that. The cost is that a server turns down a write with a short deadline sooner, and serves it before those with longer ones.
 Four ways in which a write was still begun after that deadline were [closed later](bug-write-begun-after-its-deadline.md).
-Time in the network, or in a server that is paused before it has read the request, is still counted by nobody. A cancellation before the deadline is not passed on, since the call to the server carries other callers' writes too.
+A cancellation before the deadline is not passed on, since the call to the server carries other callers' writes too.
 
 ## Attempts to break it
 

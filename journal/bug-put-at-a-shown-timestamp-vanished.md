@@ -15,9 +15,9 @@ that a server stamped, it replaces the newest of them and takes its timestamp. T
 - The number of versions stays the same, so a limit on versions pushes no other out. Older versions of the same millisecond stay beneath.
 - What replaces such a version counts as one too, so a second put replaces the first. So does a version that a delete of a range of time puts back.
 - A deleted version lends no timestamp.
-- A version whose timestamp a *client* chose is replaced only by a put at exactly that timestamp. [That leaves a case open](bug-put-beneath-a-clients-microseconds.md).
+- A version whose timestamp a *client* chose is replaced only by a put at exactly that timestamp. [HBase's API has since become an exception](bug-put-beneath-a-clients-microseconds.md), and [tables of whole milliseconds](gateway-granularity.md) need none of this.
 
-A tester who attacked this found [a retry that replaces an append](bug-retried-put-replaces-a-later-append.md) and [a timestamp from a hidden version](bug-hidden-version-lends-its-timestamp.md). The first is open, and the second is fixed.
+A tester who attacked this found [a retry that replaces an append](bug-retried-put-replaces-a-later-append.md) and [a timestamp from a hidden version](bug-hidden-version-lends-its-timestamp.md). Both are fixed.
 
 **Tests.** `MutationsTest.aPutAtTheMillisecondOfANativePutReplacesIt` and its three twins fail if the gateway sends plain puts. `PutInPlaceTest` has the rules, through flushes, compactions and replay.
 The program that first showed the bug loses 0 of 50.

@@ -1,21 +1,26 @@
 # Through a gateway, a put that is sent again can replace a later append or increment
 
-Id: G12. Status: open.
+Id: G12. Status: fixed.
 
 Found by: a tester, with real processes, who attacked the fix for [G4](bug-put-at-a-shown-timestamp-vanished.md).
 
-## What a user sees
+## How it showed
 
 A client whose clock is ahead puts a cell with its own timestamp T, loses the answer, and sends the put again. An append or increment that was acknowledged in between is stamped T and a microsecond,
-and the second put replaces it: 20 times of 20 with a clock 2 s ahead, and never with a right one. The put then shows twice. Keep clients' clocks right, or use Refloat's own client.
+and the second put replaces it: 20 times of 20 with a clock 2 s ahead, and never with a right one. The put then shows twice.
 
-## Why it has no fix
+## Our part, and its fix
 
-The same three requests are what HBase's API sends to put a counter, increment it, and put it back to its first value at the timestamp that a get shows. There the last put must replace the increment, or G4 is back.
-As with [K18](bug-abandoned-attempt-lands-after-its-retry.md), nothing in a request says that it is a retry, and comparing values would not tell the two apart.
-By reading, the append was lost under G4's first fix too, which stamped it T. That the put shows twice is new.
+The put showed twice because we stamped the append a microsecond above it. Bigtable's API gives an append or increment the greater of the cell's timestamp and the server's time.
+A gateway now does the same on every table (`RowChange.keepingFutureTimestamps`), so the cell has one version at T throughout.
 
-The append could be stamped in the *next* millisecond, where the retry would not reach it. That only moves the loss, by reading. A program may also put at T, append, and then really put at T again, as one does that uses a fixed timestamp.
-The gateway gets the same three requests, with no read between them. Its last put is seen today, as on Bigtable, and would then be hidden with no fault at all. Whichever of the two values is shown, one of the two callers has lost an acknowledged write.
+## What is Bigtable's own
 
-`PutInPlaceTest.itsRetryLeavesAnAppendThatWasStampedJustAboveIt` is expected to fail.
+The second put still replaces the append. By the API's rule the append has the timestamp T, and a `SetCell` at T replaces what is there. We did not run that against the service.
+A program that puts at T, appends, and really puts at T again must see its last put.
+
+We first wrote that nothing marks a retry. That is wrong: clients send `bigtable-attempt`. But it does not say whether the first attempt *arrived*, and nothing names the request.
+Take a cell that another client has put at T and appended to. If our caller's first attempt was lost on the way, its retry must be applied. If that put was its first attempt, the retry should be skipped. The gateways get the same requests in both cases.
+Comparing values would guess rightly most of the time, and otherwise drop an acknowledged write.
+
+**Test.** `GranularityTestCase.aPutInTheFutureThatIsMadeAgainAfterAnAppendShowsOnce`, on both kinds of table.

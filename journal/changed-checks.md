@@ -169,6 +169,12 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bug-expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |
 | `SalvageTest`'s set-up (F15) | Salvaged at once | Gives the operator's order first | The change: a salvage now needs one. The same assertions |
 | `AbandonDamagedLogTest` (F15), `MovedNodeTest` (F16), `RunningTimeTest` (C48's first test) | Known bugs | Must pass. The first has more cases | Stricter |
+| `ReadRowsTest`, `MutationsTest` and `LongCallsTest`, a filter that names a missing or dropped family (U8) | No cells, the false branch, a scan that goes on | `NOT_FOUND`. The first two keep their old assertions for a pattern | [The old checks were wrong](bug-misspelt-family-read-as-empty.md) |
+| `MutationsTest`, timestamps | Wrote at 2500, and expected an append a microsecond above a future put | Writes at 2000, and expects the put's timestamp. Its tests of puts in place run on both kinds of table, in `GranularityTestCase` | The change: its table has whole milliseconds |
+| `MutationsTest`'s known bug G11 | The Java client's put at 1000 replaces its put at 1500 | 1500 is refused on a `MILLIS` table. On a `MICROS` table HBase's API replaces it, and the Java client keeps both | The old check asked to lose a version that its caller can see |
+| `PutInPlaceTest`'s known bug G12 | The append outlives the second put | `GranularityTestCase`: the second put replaces it, and shows once | Weaker: [that is Bigtable's rule](bug-retried-put-replaces-a-later-append.md) |
+| `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bug-abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
+| `AbandonedAttemptTest`'s two batches | Puts at timestamp 0 | Later puts take the server's time | As strict. The entries would otherwise be joined, and the tests pass for nothing |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |

@@ -9,11 +9,13 @@ import org.apache.hadoop.hbase.filter.*;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * HBase's API, unchanged, against the address in the property {@code gateway}. With the argument {@code
- * features} it tries tables, writes, reads and filters, and with {@code odd-scans} those that the library
- * gets wrong. Otherwise it plays its part in RackLossTest.
+ * HBase's API, unchanged, against the address in the property {@code gateway}. With the argument
+ * {@code features} it tries tables, writes, reads and filters, and with {@code odd-scans} those
+ * that the library gets wrong. With {@code overwrite} it replaces a cell. Otherwise it plays its
+ * part in RackLossTest.
  */
 static final byte[] F = toBytes("f");
+
 static final byte[] G = toBytes("g");
 static final byte[] Q = toBytes("q");
 
@@ -21,13 +23,19 @@ volatile boolean struck;
 
 void main(String[] arguments) throws Exception {
   var settings = BigtableConfiguration.configure("p", "i");
-  // This version fails to start if BIGTABLE_EMULATOR_HOST is set, whatever server is there.
+  // Version 2.2.0 fails to start if BIGTABLE_EMULATOR_HOST is set, whatever server is there.
   settings.set("google.bigtable.emulator.endpoint.host", System.getProperty("gateway"));
+  settings.set("google.bigtable.enable.client.side.metrics", "false");
+  settings.set("google.bigtable.custom.user.agent", System.getProperty("agent"));
   try (Connection connection = BigtableConfiguration.connect(settings)) {
     if (arguments[0].equals("features")) {
       features(connection);
     } else if (arguments[0].equals("odd-scans")) {
       oddScans(connection);
+    } else if (arguments[0].equals("overwrite")) {
+      Table table = connection.getTable(TableName.valueOf("micros"));
+      long shown = table.get(new Get(Q)).rawCells()[0].getTimestamp();
+      table.put(new Put(Q).addColumn(F, Q, shown, toBytes("new")));
     } else {
       rackLoss(connection, Integer.parseInt(arguments[1]));
     }
@@ -45,7 +53,9 @@ void features(Connection connection) throws Exception {
   admin.createTable(
       TableDescriptorBuilder.newBuilder(name).setColumnFamily(threeVersions).build(),
       new byte[][] {toBytes("m")});
-  admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.newBuilder(G).setTimeToLive(3600).setMaxVersions(1).build());
+  admin.addColumnFamily(
+      name,
+      ColumnFamilyDescriptorBuilder.newBuilder(G).setTimeToLive(3600).setMaxVersions(1).build());
   expect(3, admin.getDescriptor(name).getColumnFamily(F).getMaxVersions());
   expect(3600, admin.getDescriptor(name).getColumnFamily(G).getTimeToLive());
   expect(true, List.of(admin.listTableNames()).contains(name));
@@ -69,7 +79,14 @@ void features(Connection connection) throws Exception {
 
 void scans(Table table) throws Exception {
   expect("[a, b, c, x1, x2]", keys(table, new Scan()));
-  expect("[b, c]", keys(table, new Scan().withStartRow(toBytes("a"), false).withStopRow(toBytes("x1"))));
+  expect("[a, b, c, x1, x2]", keys(table, new Scan().setTimeRange(1, Long.MAX_VALUE)));
+  expect(
+      "[a, b, c, x1, x2]",
+      keys(table, new Scan().setColumnFamilyTimeRange(F, 0, Long.MAX_VALUE - 1)));
+  expect(0, table.get(List.<Get>of()).length);
+  expect(
+      "[b, c]",
+      keys(table, new Scan().withStartRow(toBytes("a"), false).withStopRow(toBytes("x1"))));
   expect("[x1]", keys(table, new Scan().setRowPrefixFilter(toBytes("x")).setLimit(1)));
   var notB = new SingleColumnValueFilter(F, Q, CompareOperator.NOT_EQUAL, toBytes("of b"));
   expect("[a, c, x1, x2]", keys(table, new Scan().setFilter(notB)));
@@ -80,15 +97,23 @@ void scans(Table table) throws Exception {
 }
 
 void oddScans(Connection connection) throws Exception {
-  TableName name = TableName.valueOf("odd-scans");
-  connection.getAdmin().createTable(
-      TableDescriptorBuilder.newBuilder(name).setColumnFamily(ColumnFamilyDescriptorBuilder.of(F)).build());
+  TableName name = TableName.valueOf("odd-scans-" + ProcessHandle.current().pid());
+  connection
+      .getAdmin()
+      .createTable(
+          TableDescriptorBuilder.newBuilder(name)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(F))
+              .build());
   Table table = connection.getTable(name);
   for (String key : List.of("a", "b")) {
     table.put(new Put(toBytes(key)).addColumn(F, Q, Q));
   }
   expectUnlessRefused("[b, a]", table, new Scan().setReversed(true));
   expectUnlessRefused("[]", table, new Scan().withStartRow(toBytes("b")).withStopRow(toBytes("b")));
+  expectUnlessRefused(
+      "[]", table, new Scan().withStopRow(toBytes("aa")).setFilter(new PrefixFilter(toBytes("b"))));
+  expectUnlessRefused("[]", table, new Scan().setTimeRange(0, 0));
+  expectUnlessRefused("[]", table, new Scan().setColumnFamilyTimeRange(F, 0, 0));
 }
 
 void expectUnlessRefused(String expected, Table table, Scan scan) {

@@ -9,11 +9,17 @@
   <packaging>pom</packaging>
   <description>The class path of HBaseClient.java. It has no parent, since our versions of gRPC and protobuf would break it.</description>
 
+  <!-- scripts/install-bigtable-clients also fetches an old version, by setting these. -->
+  <properties>
+    <library>bigtable-hbase-2.x-hadoop</library>
+    <library.version>2.15.6</library.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.cloud.bigtable</groupId>
-      <artifactId>bigtable-hbase-2.x</artifactId>
-      <version>2.2.0</version>
+      <artifactId>${library}</artifactId>
+      <version>${library.version}</version>
     </dependency>
   </dependencies>
 </project>

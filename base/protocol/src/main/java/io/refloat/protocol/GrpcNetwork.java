@@ -17,6 +17,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.grpc.netty.InternalProtocolNegotiators;
@@ -161,13 +162,16 @@ public final class GrpcNetwork implements Network {
    * calls end first.
    */
   public Listener listenForForeignCallers(
-      Address address, List<ServerServiceDefinition> services, ServerStreamTracer.Factory tracer) {
-    Server server =
+      Address address,
+      List<ServerServiceDefinition> services,
+      ServerStreamTracer.Factory tracer,
+      ServerTransportFilter... filters) {
+    NettyServerBuilder port =
         serverFor(address, it -> Negotiators.preparing(it, ForeignResets::watch))
             .addStreamTracerFactory(tracer)
-            .addServices(services)
-            .build();
-    return start(server, address, Timeouts.DEFAULT.call());
+            .addServices(services);
+    List.of(filters).forEach(port::addTransportFilter);
+    return start(port.build(), address, Timeouts.DEFAULT.call());
   }
 
   private static Listener start(Server server, Address address, Duration draining) {

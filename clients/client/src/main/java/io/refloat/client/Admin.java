@@ -249,7 +249,8 @@ public final class Admin {
         summary.getSchema().getId(),
         summary.getSchema().getName(),
         summary.getSchema().getFamiliesList().stream().map(Family::of).toList(),
-        summary.getShards());
+        summary.getShards(),
+        summary.getSchema().getGranularity());
   }
 
   private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {

@@ -31,6 +31,11 @@ public final class Cells {
     return new Cells(selection.toBuilder().addColumns(RowChange.column("", qualifier)).build());
   }
 
+  /** Selects nothing more, but the read fails as if it did, should the table lack one of these. */
+  public Cells requiringFamilies(Iterable<String> families) {
+    return new Cells(selection.toBuilder().addAllRequiredFamilies(families).build());
+  }
+
   /** Up to this many versions of each column, newest first. */
   public Cells versions(int count) {
     return new Cells(selection.toBuilder().setMaxVersions(positive(count, "versions")).build());

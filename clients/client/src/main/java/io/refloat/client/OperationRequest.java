@@ -16,6 +16,7 @@ import io.refloat.protocol.admin.SplitShard;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.SwitchAutomation;
 import io.refloat.protocol.admin.UndrainServer;
+import io.refloat.protocol.table.Granularity;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,7 +35,16 @@ public final class OperationRequest {
   /** A table with one shard more than there are {@code splitKeys}. */
   public static OperationRequest createTable(
       String table, List<Family> families, List<ByteString> splitKeys) {
-    var create = CreateTable.newBuilder().addAllSplitKeys(splitKeys);
+    return createTable(table, families, splitKeys, Granularity.MICROS);
+  }
+
+  /**
+   * The same with a choice of what its timestamps are multiples of. With {@code MILLIS}, writes to
+   * a cell that a server stamps within one millisecond leave one version, which is the last.
+   */
+  public static OperationRequest createTable(
+      String table, List<Family> families, List<ByteString> splitKeys, Granularity granularity) {
+    var create = CreateTable.newBuilder().setGranularity(granularity).addAllSplitKeys(splitKeys);
     families.forEach(family -> create.addFamilies(family.toMessage()));
     return new OperationRequest(on(table).setCreateTable(create));
   }

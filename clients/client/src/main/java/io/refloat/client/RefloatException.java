@@ -104,6 +104,9 @@ public class RefloatException extends RuntimeException {
       return translated;
     }
     if (failure instanceof RequestFailure given) {
+      if (given.reason() == RequestFailure.Reason.NO_SUCH_FAMILY && !changes) {
+        return new MissingFamilyException(String.valueOf(given.getMessage()));
+      }
       Duration hint = given.retryAfter();
       return hint != null
           ? new RefloatException(given.getMessage(), hint)
@@ -159,7 +162,7 @@ public class RefloatException extends RuntimeException {
 
   private static Code codeOf(RequestFailure.Reason reason) {
     return switch (reason) {
-      case INVALID -> Code.INVALID;
+      case INVALID, NO_SUCH_FAMILY -> Code.INVALID;
       case NO_SUCH_TABLE -> Code.NOT_FOUND;
       case TIMED_OUT -> Code.TIMED_OUT;
       case STORAGE_FULL -> Code.STORAGE_FULL;

@@ -49,7 +49,10 @@ public final class RowChange {
     return put(family, copyFromUtf8(qualifier), copyFromUtf8(value));
   }
 
-  /** Sets the version with this timestamp. Reads return the highest timestamp first. */
+  /**
+   * Sets the version with this timestamp. Reads return the highest timestamp first. A table whose
+   * granularity is milliseconds refuses any but a multiple of 1000.
+   */
   public RowChange put(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
     return add(Mutation.newBuilder().setPut(putOf(family, qualifier, timestampMicros, value)));
@@ -58,12 +61,27 @@ public final class RowChange {
   /**
    * The same for a caller who may know timestamps only to the millisecond. At a whole one, it
    * replaces the newest version in that millisecond that a server stamped, if there is any, and
-   * takes its timestamp. The server must look at the row for that.
+   * takes its timestamp. The server must look at the row for that, unless the table's granularity
+   * is milliseconds.
    */
   public RowChange putInPlace(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
-    Put.Builder put = putOf(family, qualifier, timestampMicros, value).setInPlace(true);
-    return add(Mutation.newBuilder().setPut(put));
+    return add(putOf(family, qualifier, timestampMicros, value), Put.TimestampUse.IN_PLACE);
+  }
+
+  /**
+   * Like {@link #putInPlace}, for a caller who certainly knows only milliseconds, and so means the
+   * newest version in this one whoever stamped it.
+   */
+  public RowChange putInPlaceOfAny(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    return add(putOf(family, qualifier, timestampMicros, value), Put.TimestampUse.IN_PLACE_OF_ANY);
+  }
+
+  /** Sets the version with this timestamp, once that is rounded down to the table's granularity. */
+  public RowChange putRounded(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    return add(putOf(family, qualifier, timestampMicros, value), Put.TimestampUse.ROUNDED);
   }
 
   /**
@@ -72,8 +90,7 @@ public final class RowChange {
    */
   public RowChange putPicked(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
-    Put.Builder put = putOf(family, qualifier, timestampMicros, value).setPicked(true);
-    return add(Mutation.newBuilder().setPut(put));
+    return add(putOf(family, qualifier, timestampMicros, value), Put.TimestampUse.PICKED);
   }
 
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
@@ -89,6 +106,15 @@ public final class RowChange {
   /** Adds a version that is the newest, even if another has a timestamp in the future. */
   public RowChange putNewest(String family, ByteString qualifier, ByteString value) {
     return add(Mutation.newBuilder().setPutNewest(putOf(family, qualifier, value)));
+  }
+
+  /**
+   * Has an increment or {@link #putNewest} replace a newest version whose timestamp lies in the
+   * future, as Bigtable does. Otherwise it adds one a microsecond later, if the table has those.
+   */
+  public RowChange keepingFutureTimestamps() {
+    change.setKeepsFutureTimestamps(true);
+    return this;
   }
 
   /**
@@ -173,6 +199,10 @@ public final class RowChange {
     }
     change.setCondition(condition);
     return this;
+  }
+
+  private RowChange add(Put.Builder put, Put.TimestampUse use) {
+    return add(Mutation.newBuilder().setPut(put.setTimestampUse(use)));
   }
 
   private RowChange add(Mutation.Builder mutation) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -56,6 +57,7 @@ public final class Scanner implements Iterable<Row> {
   private long rowsLeft;
   private int failedTries;
   private boolean lastPageWasShort;
+  private boolean returnsEmptyPages;
 
   private @Nullable Offer lastOffer;
 
@@ -101,6 +103,20 @@ public final class Scanner implements Iterable<Row> {
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
     return nextPageAsync(router.scansWithOneTimeout(table));
+  }
+
+  /**
+   * Has {@link #nextPageAsync} also return no rows for each stretch that has none, so that a caller
+   * can follow the {@link #position}. Such a scanner must not be iterated. Returns this one.
+   */
+  public Scanner withEmptyPages() {
+    returnsEmptyPages = true;
+    return this;
+  }
+
+  /** The first key that no page has looked at; empty at the end, or at the scan's limit. */
+  public Optional<ByteString> position() {
+    return Optional.ofNullable(position);
   }
 
   CompletableFuture<List<Row>> nextPageAsync(RowTransport.Scans scans) {
@@ -174,11 +190,11 @@ public final class Scanner implements Iterable<Row> {
         .thenApply(reply -> advance(from, reply))
         .whenComplete(
             (rows, failure) -> {
+              boolean inARow = cut != null || failedTries > 0;
               if (failure != null) {
                 page.completeExceptionally(RefloatException.from(failure, false));
-              } else if (rows.isEmpty()) {
+              } else if (rows.isEmpty() && (inARow || !returnsEmptyPages)) {
                 // A stretch with no row in it may be of any length, and is never gone over again.
-                boolean inARow = cut != null || failedTries > 0;
                 fill(page, inARow ? scans : router.scansWithOneTimeout(table));
               } else {
                 page.complete(rows);

@@ -45,7 +45,8 @@ public final class BigtablePlugin implements GatewayPlugin {
         GatewayGrpc.getDescribeMethod(), (_, _) -> self.toBuilder().setReady(ready.get()).build());
     environment.metrics().readiness(ready::get);
     Network.Listener port =
-        network.listenForForeignCallers(settings.listen(), calls.services(), calls.tracers());
+        network.listenForForeignCallers(
+            settings.listen(), calls.services(), calls.tracers(), calls.connections());
     Thread contact = environment.start("first-contact", () -> reach(client, environment, ready));
     return new Running(port, contact, client);
   }

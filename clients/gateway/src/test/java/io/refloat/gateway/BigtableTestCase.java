@@ -12,6 +12,9 @@ import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.protocol.table.Granularity;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -27,7 +30,20 @@ abstract class BigtableTestCase {
   final TableId table = TableId.of(name);
 
   BigtableTestCase() {
-    cluster.admin.createTable(CreateTableRequest.of(name).addFamily("g").addSplit(bytes("m")));
+    this(Granularity.MILLIS);
+  }
+
+  /** A table with microseconds is made by Refloat's own client. */
+  BigtableTestCase(Granularity granularity) {
+    if (granularity == Granularity.MILLIS) {
+      cluster.admin.createTable(CreateTableRequest.of(name).addFamily("g").addSplit(bytes("m")));
+    } else {
+      Family family = Family.named("g").withMaxVersions(Integer.MAX_VALUE);
+      cluster
+          .direct
+          .admin()
+          .run(OperationRequest.createTable(name, List.of(family), List.of(bytes("m"))));
+    }
     cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).addFamily("f"));
   }
 

@@ -52,15 +52,27 @@ final class ForeignClient implements AutoCloseable {
   }
 
   static ForeignClient hbase(Address gateway, String... arguments) throws Exception {
+    return hbase("hbase", "test", gateway, arguments);
+  }
+
+  /** With bigtable-hbase 2.2.0, which sends a reversed scan as a forward one. */
+  static ForeignClient oldHBase(String userAgent, Address gateway, String... arguments)
+      throws Exception {
+    return hbase("old-hbase", userAgent, gateway, arguments);
+  }
+
+  private static ForeignClient hbase(
+      String jars, String userAgent, Address gateway, String... arguments) throws Exception {
     List<String> program =
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx512m",
             "-Dgateway=" + gateway,
+            "-Dagent=" + userAgent,
             "-XX:TieredStopAtLevel=1",
             "--add-opens=java.base/java.lang=ALL-UNNAMED",
             "-cp",
-            INSTALLED.resolve("hbase") + "/*",
+            INSTALLED.resolve(jars) + "/*",
             "src/test/hbase/HBaseClient.java");
     return new ForeignClient(Map.of(), program, arguments);
   }

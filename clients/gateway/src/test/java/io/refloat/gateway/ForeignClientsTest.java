@@ -1,6 +1,13 @@
 package io.refloat.gateway;
 
-import io.refloat.knownbug.KnownBug;
+import static io.refloat.gateway.BigtableTestCase.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The checks are in the programs, under src/test/node and src/test/hbase. */
@@ -13,7 +20,6 @@ class ForeignClientsTest {
   }
 
   @Test
-  @KnownBug(id = "G10", failsWith = "reversed")
   void reversedAndEmptyScansThroughTheHBaseApiAreRightOrRefused() throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "odd-scans")) {
       client.awaitSuccess();
@@ -25,5 +31,37 @@ class ForeignClientsTest {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "features")) {
       client.awaitSuccess();
     }
+  }
+
+  @Test
+  void anOldLibraryGivesNoWrongAnswerToThoseScans() throws Exception {
+    try (var client =
+        ForeignClient.oldHBase("test", GatewayCluster.shared().address(), "odd-scans")) {
+      client.awaitSuccess();
+    }
+  }
+
+  @Test
+  void anOldLibraryWorksForAProgramThatSaysItReversesNoScan() throws Exception {
+    try (var client =
+        ForeignClient.oldHBase(
+            "forward-scans-only", GatewayCluster.shared().address(), "features")) {
+      client.awaitSuccess();
+    }
+  }
+
+  @Test
+  void aPutAtTheMillisecondThatTheHBaseApiShowsReplacesWhatAClientStampedFiner() throws Exception {
+    RefloatClient direct = GatewayCluster.shared().direct;
+    direct
+        .admin()
+        .run(OperationRequest.createTable("micros", List.of(Family.named("f")), List.of()));
+    direct.table("micros").write(RowChange.of("q").put("f", bytes("q"), 1_500, bytes("old")));
+
+    try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "overwrite")) {
+      client.awaitSuccess();
+    }
+
+    assertThat(direct.table("micros").get("q").orElseThrow().text("f", "q")).contains("new");
   }
 }

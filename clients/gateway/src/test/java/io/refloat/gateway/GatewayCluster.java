@@ -99,15 +99,17 @@ final class GatewayCluster implements AutoCloseable {
     return INSTANCE + "/tables/" + table;
   }
 
+  /** An emulator's settings look for no credentials, and export no metrics of their own. */
+  static BigtableDataSettings.Builder settingsFor(Address gateway) {
+    return BigtableDataSettings.newBuilderForEmulator(gateway.host(), gateway.port())
+        .setProjectId("p")
+        .setInstanceId("i")
+        .setMetricsProvider(NoopMetricsProvider.INSTANCE);
+  }
+
   private BigtableDataClient connect(Address gateway) {
     try {
-      return own(
-          BigtableDataClient.create(
-              BigtableDataSettings.newBuilderForEmulator(gateway.host(), gateway.port())
-                  .setProjectId("p")
-                  .setInstanceId("i")
-                  .setMetricsProvider(NoopMetricsProvider.INSTANCE)
-                  .build()));
+      return own(BigtableDataClient.create(settingsFor(gateway).build()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -27,21 +27,21 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
 
   private final ServerStreamTracer tracer;
   private final Context context;
-  private final String machine;
+  private final Attributes connection;
   private final MethodDescriptor<Q, Object> method;
   private final Listener<Q> listener;
 
   private HeldStream(
       CallDispatcher gateway,
       ServerMethodDefinition<Q, Object> method,
-      String machine,
+      Attributes connection,
       Metadata headers) {
-    this.machine = machine;
+    this.connection = connection;
     this.method = method.getMethodDescriptor();
     tracer = gateway.tracers().newServerStreamTracer("", headers);
     context = tracer.filterContext(Context.ROOT);
     Context before = context.attach();
-    listener = method.getServerCallHandler().startCall(this, new Metadata());
+    listener = method.getServerCallHandler().startCall(this, headers);
     context.detach(before);
   }
 
@@ -65,17 +65,43 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
     return open(gateway, method, machine, headers).receive(request);
   }
 
+  static HeldStream<?> begin(
+      CallDispatcher gateway,
+      MethodDescriptor<?, ?> method,
+      MessageLite request,
+      Attributes connection,
+      Metadata headers) {
+    return open(gateway, method, connection, headers).receive(request);
+  }
+
+  /** A connection that several calls can share. */
+  static Attributes connect(CallDispatcher gateway, String machine) {
+    var from = InetSocketAddress.createUnresolved(machine, 1);
+    return gateway
+        .connections()
+        .transportReady(Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, from).build());
+  }
+
   /** Only the headers arrive. */
-  @SuppressWarnings("unchecked") // only its handler sends on a call
   static HeldStream<?> open(
       CallDispatcher gateway, MethodDescriptor<?, ?> method, String machine, Metadata headers) {
+    return open(gateway, method, connect(gateway, machine), headers);
+  }
+
+  @SuppressWarnings("unchecked") // only its handler sends on a call
+  private static HeldStream<?> open(
+      CallDispatcher gateway,
+      MethodDescriptor<?, ?> method,
+      Attributes connection,
+      Metadata headers) {
     var served =
         gateway.services().stream()
             .filter(it -> it.getServiceDescriptor().getName().equals(method.getServiceName()))
             .findAny()
             .orElseThrow()
             .getMethod(method.getFullMethodName());
-    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, machine, headers);
+    return new HeldStream<>(
+        gateway, (ServerMethodDefinition<?, Object>) served, connection, headers);
   }
 
   /** A part of the request, which stays in the network's buffers. */
@@ -114,8 +140,7 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
 
   @Override
   public Attributes getAttributes() {
-    var from = InetSocketAddress.createUnresolved(machine, 1);
-    return Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, from).build();
+    return connection;
   }
 
   @Override

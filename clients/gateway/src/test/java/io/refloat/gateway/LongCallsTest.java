@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.simulation.Simulation;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -39,61 +43,93 @@ class LongCallsTest {
   }
 
   @Test
-  @KnownBug(id = "G23", failsWith = "not to be empty")
   void andMeanwhileSaysHowFarItHasCome() {
     Simulation.run(
-        1, simulation -> assertThat(scanThroughEmptyPages(simulation).responses).isNotEmpty());
+        1,
+        simulation -> {
+          List<String> keys =
+              scanThroughEmptyPages(simulation).responses.stream()
+                  .map(it -> ((ReadRowsResponse) it).getLastScannedRowKey().toStringUtf8())
+                  .toList();
+
+          assertThat(keys).isNotEmpty().isSorted().doesNotHaveDuplicates();
+          assertThat(keys.getLast()).isLessThan("%09d".formatted(pages.get()));
+        });
   }
 
   @Test
-  void aScanGoesOnWhenAFamilyThatItsFilterNamesIsDropped() {
+  void aScanFailsWhenAFamilyThatItsFilterNamesIsDropped() {
     Simulation.run(
         1,
         simulation -> {
           var store = new SimulatedGateways(simulation);
           store.scans =
-              request -> {
+              _ -> {
                 var reply = ScanReply.newBuilder();
                 if (pages.incrementAndGet() == 1) {
                   reply.setResumeAt(ByteString.copyFromUtf8("b"));
                   reply.addRowsBuilder().setKey(ByteString.copyFromUtf8("a"));
-                } else if (request.getSelection().getFamiliesCount() > 0) {
-                  reply.getRefusalBuilder().setReason(Refusal.Reason.INVALID);
                 } else {
-                  assertThat(request.getRange().getStart().toStringUtf8()).isEqualTo("a\0");
+                  reply.getRefusalBuilder().setReason(Refusal.Reason.INVALID).setNoSuchFamily(true);
                 }
                 return reply.build();
               };
 
-          assertThat(scanOfOneFamily(store).status.get().isOk()).isTrue();
-          assertThat(pages).hasValue(3);
+          assertThat(scanOfOneFamily(store).status.get().getCode())
+              .isEqualTo(Status.Code.NOT_FOUND);
         });
   }
 
   /** Entries for a row each need a few round trips together. */
   @Test
-  @KnownBug(id = "G24", failsWith = "to be true but was false")
   void aBatchForOneRowEndsWithinADeadlineThatIsAmpleForOtherBatches() {
     Simulation.run(
         1,
         simulation -> {
-          CallDispatcher gateway = new SimulatedGateways(simulation).add("gateway", MEMORY_BYTES);
-          var batch = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource("t"));
-          for (int i = 0; i < 2_000; i++) {
-            batch
-                .addEntriesBuilder()
-                .setRowKey(ByteString.copyFromUtf8("row"))
-                .addMutations(SimulatedGateways.set("v"));
-          }
-          var headers = new Metadata();
-          headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "200m");
+          var store = new SimulatedGateways(simulation);
 
-          HeldStream<?> call =
-              HeldStream.begin(
-                  gateway, BigtableGrpc.getMutateRowsMethod(), batch.build(), "client", headers);
-
-          assertThat(call.arrive().status.get().isOk()).isTrue();
+          assertThat(outcomesForOneRow(store, SimulatedGateways.set("v")))
+              .hasSize(2_000)
+              .containsOnly(Status.Code.OK);
+          assertThat(store.mutationsApplied).isEqualTo(2_000);
         });
+  }
+
+  @Test
+  void entriesThatCannotBeJoinedAreAppliedUntilTheDeadlineIsNearAndTheRestTurnedDown() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var store = new SimulatedGateways(simulation);
+
+          List<Status.Code> outcomes =
+              outcomesForOneRow(store, SimulatedGateways.setAtServersTime("v"));
+
+          assertThat(outcomes.subList(0, store.applied.size())).containsOnly(Status.Code.OK);
+          assertThat(outcomes.subList(store.applied.size(), 2_000))
+              .containsOnly(Status.Code.UNAVAILABLE);
+        });
+  }
+
+  private static List<Status.Code> outcomesForOneRow(SimulatedGateways store, Mutation each)
+      throws Exception {
+    CallDispatcher gateway = store.add("gateway", MEMORY_BYTES);
+    var batch = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource("t"));
+    for (int i = 0; i < 2_000; i++) {
+      batch.addEntriesBuilder().setRowKey(ByteString.copyFromUtf8("row")).addMutations(each);
+    }
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "200m");
+
+    HeldStream<?> call =
+        HeldStream.begin(
+            gateway, BigtableGrpc.getMutateRowsMethod(), batch.build(), "client", headers);
+
+    assertThat(call.arrive().status.get().isOk()).isTrue();
+    return call.responses.stream()
+        .flatMap(it -> ((MutateRowsResponse) it).getEntriesList().stream())
+        .map(entry -> Status.fromCodeValue(entry.getStatus().getCode()).getCode())
+        .toList();
   }
 
   private HeldStream<?> scanThroughEmptyPages(Simulation simulation) throws InterruptedException {

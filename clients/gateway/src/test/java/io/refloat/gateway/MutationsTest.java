@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -81,7 +80,7 @@ class MutationsTest extends BigtableTestCase {
   void aRangeOfTimestampsIsDeletedInItsPlaceAmongTheMutations() {
     LongStream.rangeClosed(1, 4).forEach(i -> write("r", set("f", "q", i * 1000, "v" + i)));
 
-    Mutation before = set("f", "q", 2500, "gone").setCell("f", "q", 4000, "replaced");
+    Mutation before = set("f", "q", 2000, "gone").setCell("f", "q", 4000, "replaced");
     write("r", deleteBetween(before, 2000, 4000).setCell("f", "q", 3000, "later"));
 
     assertThat(read("r")).containsExactly("f:q@4000=replaced", "f:q@3000=later", "f:q@1000=v1");
@@ -96,13 +95,13 @@ class MutationsTest extends BigtableTestCase {
             .add("a", set("f", "q", 1000, "second"))
             .add("z", set("f", "q", 1000, "kept").setCell("f", "q", 2000, "gone"))
             .add("z", deleteBetween(Mutation.create(), 2000, 3000))
-            .add("z", set("f", "q", 2500, "later"));
+            .add("z", set("f", "q", 2000, "later"));
 
     var failure = catchThrowableOfType(MutateRowsException.class, () -> data.bulkMutateRows(bulk));
 
     assertThat(failure.getFailedMutations()).extracting(it -> it.getIndex()).containsExactly(1);
     assertThat(read("a")).containsExactly("f:q@1000=second");
-    assertThat(read("z")).containsExactly("f:q@2500=later", "f:q@1000=kept");
+    assertThat(read("z")).containsExactly("f:q@2000=later", "f:q@1000=kept");
   }
 
   @Test
@@ -113,7 +112,12 @@ class MutationsTest extends BigtableTestCase {
     assertThat(data.checkAndMutateRow(ConditionalRowMutation.create(table, "r").then(yes)))
         .isFalse();
     assertThat(read("r")).isEmpty();
-    assertThat(check("r", FILTERS.family().exactMatch("absent"), yes, no)).isFalse();
+    assertFails(
+        Status.Code.NOT_FOUND,
+        "'absent'",
+        () -> check("r", FILTERS.family().exactMatch("absent"), yes, no));
+    assertThat(read("r")).isEmpty();
+    assertThat(check("r", FILTERS.family().regex("absent.*"), yes, no)).isFalse();
     assertThat(check("r", FILTERS.value().regex("n."), set("f", "q", 1000, "v"), no)).isTrue();
     assertThat(check("r", FILTERS.family().exactMatch("g"), deleteBetween(yes, 0, 2000), no))
         .isTrue();
@@ -191,7 +195,7 @@ class MutationsTest extends BigtableTestCase {
                 .increment("g", "n", 3)
                 .append("f", "text", "c"));
     assertThat(mixed).isEqualTo(data.readRow(table, "r", FILTERS.limit().cellsPerColumn(1)));
-    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + (FUTURE + 1) + "=abc");
+    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + FUTURE + "=abc");
 
     Row counted =
         data.readModifyWriteRow(
@@ -251,87 +255,6 @@ class MutationsTest extends BigtableTestCase {
 
   private static long counterIn(Row row) {
     return row.getCells("g", "n").getFirst().getValue().asReadOnlyByteBuffer().getLong();
-  }
-
-  /** HBase's API shows and takes only milliseconds. */
-  private void assertAPutAtTheMillisecondShownReplaces(Consumer<String> write) {
-    for (String row : List.of("a", "b", "c", "d", "e")) {
-      write.accept(row);
-      long micros = data.readRow(table, row).getCells().getFirst().getTimestamp();
-
-      for (String value : List.of("new", "newer")) {
-        write(row, set("f", "q", micros / 1_000 * 1_000, value));
-
-        assertThat(read(row)).containsExactly("f:q@" + micros + "=" + value);
-      }
-    }
-  }
-
-  @Test
-  void aPutAtTheMillisecondOfAnIncrementReplacesIt() {
-    assertAPutAtTheMillisecondShownReplaces(
-        row ->
-            data.readModifyWriteRow(ReadModifyWriteRow.create(table, row).increment("f", "q", 1)));
-  }
-
-  @Test
-  void aPutAtTheMillisecondOfAnAppendReplacesIt() {
-    assertAPutAtTheMillisecondShownReplaces(
-        row ->
-            data.readModifyWriteRow(ReadModifyWriteRow.create(table, row).append("f", "q", "x")));
-  }
-
-  @Test
-  void aPutAtTheMillisecondOfANativePutReplacesIt() {
-    assertAPutAtTheMillisecondShownReplaces(
-        row ->
-            cluster.direct.table(name).write(RowChange.of(row).put("f", bytes("q"), bytes("old"))));
-  }
-
-  @Test
-  void aPutAtTheMillisecondOfAVersionThatOutlivedADeleteOfOthersReplacesIt() {
-    assertAPutAtTheMillisecondShownReplaces(
-        row -> {
-          write(row, Mutation.createUnsafe().setCell("f", "q", -1, "old").setCell("f", "q", 0, ""));
-          write(row, deleteBetween(Mutation.create(), 0, 1000));
-        });
-  }
-
-  @Test
-  @KnownBug(id = "G11", failsWith = "f:q@1500=old")
-  void aPutAtTheMillisecondThatAClientStampedFinerReplacesIt() {
-    assertAPutAtTheMillisecondShownReplaces(row -> write(row, set("f", "q", 1_500, "old")));
-  }
-
-  @Test
-  void aDeleteOfOtherVersionsKeepsTwoThatShareAMillisecond() {
-    write("r", set("f", "q", FUTURE, "a"));
-    data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "b"));
-
-    write("r", deleteBetween(Mutation.create(), 0, 1000));
-
-    assertThat(read("r")).containsExactly("f:q@" + (FUTURE + 1) + "=ab", "f:q@" + FUTURE + "=a");
-  }
-
-  /** Rounded down, it would lie below whatever else its millisecond has changed in the row. */
-  @Test
-  void anIncrementIsStampedToTheMicrosecond() {
-    var increment = ReadModifyWriteRow.create(table, "r").increment("g", "n", 1);
-
-    assertThat(IntStream.range(0, 20).mapToObj(_ -> data.readModifyWriteRow(increment)))
-        .anyMatch(row -> row.getCells().getFirst().getTimestamp() % 1_000 != 0);
-  }
-
-  @Test
-  void anIncrementIsNotStampedBelowAnEarlierChangeToItsRow() {
-    var increment = ReadModifyWriteRow.create(table, "r").increment("g", "n", 1);
-    for (int round = 0; round < 20; round++) {
-      write("r", Mutation.createUnsafe().setCell("f", "q", -1, "now"));
-      long counted = data.readModifyWriteRow(increment).getCells().getFirst().getTimestamp();
-
-      assertThat(data.readRow(table, "r").getCells("f").getFirst().getTimestamp())
-          .isLessThanOrEqualTo(counted);
-    }
   }
 
   @Test
@@ -410,5 +333,22 @@ class MutationsTest extends BigtableTestCase {
     write("r", Mutation.create().deleteCells("f", bytes("q"), TimestampRange.create(0L, 10_000L)));
 
     assertThat(read("r")).hasSize(110_000 - 10);
+  }
+
+  @Test
+  void ofThousandsOfEntriesForOneRowOnlyTheBadFailAndTheLastWins() {
+    BulkMutation batch = BulkMutation.create(table);
+    for (int i = 0; i < 20_000; i++) {
+      batch.add("r", set(i == 777 ? "absent" : "f", "q" + i % 5_000, i == 19_999 ? 1 : 0, "v" + i));
+    }
+
+    var failure = catchThrowableOfType(MutateRowsException.class, () -> data.bulkMutateRows(batch));
+
+    assertThat(failure.getFailedMutations())
+        .extracting(it -> it.getIndex())
+        .containsExactly(777, 19_999);
+    assertThat(read("r"))
+        .hasSize(5_000)
+        .contains("f:q777@0=v15777", "f:q4998@0=v19998", "f:q4999@0=v14999");
   }
 }

@@ -105,7 +105,7 @@ class ReadRowsTest extends BigtableTestCase {
     assertThat(filtered(FILTERS.key().regex("r."))).isEmpty();
     assertThat(filtered(FILTERS.key().regex("[q-s]"))).hasSize(4);
     assertThat(filtered(FILTERS.family().exactMatch("g"))).containsExactly(ga);
-    assertThat(filtered(FILTERS.family().exactMatch("absent"))).isEmpty();
+    assertThat(filtered(FILTERS.family().regex("absent.*"))).isEmpty();
     assertThat(filtered(FILTERS.family().regex("g|absent"))).containsExactly(ga);
     assertThat(filtered(FILTERS.qualifier().exactMatch("a"))).containsExactly(fa2, fa1, ga);
     assertThat(filtered(FILTERS.qualifier().rangeWithinFamily("f").startOpen("a").endClosed("b")))
@@ -221,5 +221,22 @@ class ReadRowsTest extends BigtableTestCase {
         "regular expression",
         () -> filtered(FILTERS.value().regex("(")));
     assertFails(Status.Code.INVALID_ARGUMENT, "label", () -> filtered(FILTERS.label("Capital")));
+  }
+
+  @Test
+  void aFamilyThatTheTableLacksIsNotFoundWhereverAFilterNamesIt() {
+    Filter named = FILTERS.family().exactMatch("absent");
+    for (Filter filter :
+        List.of(
+            named,
+            FILTERS.qualifier().rangeWithinFamily("absent"),
+            FILTERS.interleave().filter(FILTERS.pass()).filter(named),
+            FILTERS.condition(named).otherwise(FILTERS.pass()))) {
+      assertFails(Status.Code.NOT_FOUND, "'absent'", () -> data.readRow(table, "none", filter));
+      assertFails(
+          Status.Code.NOT_FOUND,
+          "'absent'",
+          () -> data.readRowsCallable().all().call(Query.create(table).filter(filter)));
+    }
   }
 }

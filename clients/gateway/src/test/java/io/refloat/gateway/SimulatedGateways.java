@@ -7,6 +7,7 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
@@ -53,6 +54,8 @@ final class SimulatedGateways {
 
   /** The value of each put, "delete" for any other change, and "operation" for each of those. */
   final List<String> applied = new ArrayList<>();
+
+  int mutationsApplied;
 
   /** The changes that the store refuses, as one does whose log has failed. */
   Predicate<String> refuses = _ -> false;
@@ -111,6 +114,13 @@ final class SimulatedGateways {
     return Mutation.newBuilder().setSetCell(cell.setValue(ByteString.copyFromUtf8(value))).build();
   }
 
+  /** A batch joins no such put with an earlier one. */
+  static Mutation setAtServersTime(String value) {
+    Mutation.Builder mutation = set(value).toBuilder();
+    mutation.getSetCellBuilder().setTimestampMicros(-1);
+    return mutation.build();
+  }
+
   static HeldStream<?> begin(CallDispatcher gateway, Mutation mutation) {
     return begin(gateway, mutation, "client");
   }
@@ -121,13 +131,18 @@ final class SimulatedGateways {
 
   static HeldStream<?> begin(
       CallDispatcher gateway, Mutation mutation, String machine, Metadata headers) {
+    return begin(gateway, mutation, HeldStream.connect(gateway, machine), headers);
+  }
+
+  static HeldStream<?> begin(
+      CallDispatcher gateway, Mutation mutation, Attributes connection, Metadata headers) {
     var request =
         MutateRowRequest.newBuilder()
             .setTableName(GatewayCluster.resource("t"))
             .setRowKey(ByteString.copyFromUtf8("row"))
             .addMutations(mutation);
     return HeldStream.begin(
-        gateway, BigtableGrpc.getMutateRowMethod(), request.build(), machine, headers);
+        gateway, BigtableGrpc.getMutateRowMethod(), request.build(), connection, headers);
   }
 
   private SubmitReply submit() {
@@ -146,6 +161,7 @@ final class SimulatedGateways {
         outcome.getRefusalBuilder().setReason(Refusal.Reason.UNCERTAIN);
       } else {
         applied.add(what);
+        mutationsApplied += change.getMutationsCount();
       }
     }
     return reply.build();

@@ -159,4 +159,15 @@ class TableAdminTest extends BigtableTestCase {
     assertThat(listed)
         .isEqualTo(admin.listTables().stream().map(GatewayCluster::resource).toList());
   }
+
+  @Test
+  void aFamilysNameMayBeginWithADashOrADot() {
+    cluster.admin.modifyFamilies(
+        ModifyColumnFamiliesRequest.of(name).addFamily("-a").addFamily(".."));
+    write("r", set("-a", "q", 0, "1").setCell("..", "q", 0, "2"));
+    assertThat(read("r")).containsExactly("-a:q@0=1", "..:q@0=2");
+
+    cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).dropFamily("-a"));
+    assertThat(read("r")).containsExactly("..:q@0=2");
+  }
 }

@@ -125,7 +125,9 @@ final class Incarnation {
     var lease = new ReadLease(log, upkeep::space, settings.lease(), settings.timeouts(), lifetime);
     desk =
         new DataService.Desk(
-            shards, new WriteHandler(shards, host, upkeep, lease), new ReadHandler(shards, lease));
+            shards,
+            new WriteHandler(shards, host, upkeep, lease, number),
+            new ReadHandler(shards, lease));
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =
         new ServerHeartbeats(

@@ -8,7 +8,6 @@ import static io.refloat.shard.fixture.Words.put;
 import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.FamilySpec;
@@ -118,18 +117,6 @@ class PutInPlaceTest {
     shard.write("r", inPlace("f:", "1", milli), inPlace("f:b", "new", milli));
 
     assertThat(shard.read("r")).containsExactly("f:=1", "f:b=new");
-  }
-
-  @Test
-  @KnownBug(id = "G12", failsWith = "were not found: [\"f:a=ab\"]")
-  void itsRetryLeavesAnAppendThatWasStampedJustAboveIt() {
-    Mutation ahead = inPlace("f:a", "a", milli + 2_000_000);
-    shard.write("r", ahead);
-    shard.write("r", new Mutation.PutNewest(column("f:a"), bytes("ab")));
-
-    shard.write("r", ahead);
-
-    assertThat(shard.read("r")).containsExactly("f:a=ab", "f:a=a");
   }
 
   @Test

@@ -38,6 +38,7 @@ final class Dispatcher {
   private final CombiningLock turns;
   private final ServerBatchers links;
   private final Listener listener;
+  private final ServerClockReadings clocks = new ServerClockReadings();
 
   Dispatcher(
       Network network,
@@ -55,7 +56,8 @@ final class Dispatcher {
   /** Called in a turn. */
   void send(ServerBatcher.Call call, RequestKind.Batch batch) {
     call.attempts().forEach(attempt -> attempt.request.inFlight++);
-    turns.afterwards(() -> listen(new SentCall(call), () -> call.kind().send(network, batch)));
+    turns.afterwards(
+        () -> listen(new SentCall(call), () -> call.kind().send(network, batch, clocks)));
   }
 
   /**
@@ -77,6 +79,9 @@ final class Dispatcher {
       SentCall sent, RequestKind.@Nullable Reply reply, @Nullable Throwable failure) {
     long heardNanos = environment.nanos();
     ServerBatcher.Call call = sent.call;
+    if (reply != null) {
+      reply.clock().ifPresent(reading -> clocks.heard(call.link().server, reading, heardNanos));
+    }
     turns.takeTogether(
         call.bytes(),
         () -> {

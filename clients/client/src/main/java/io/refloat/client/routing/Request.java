@@ -6,6 +6,7 @@ import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,7 +104,8 @@ final class Request {
     for (int i = 0; i < change.getMutationsCount(); i++) {
       Mutation mutation = change.getMutations(i);
       reads |= mutation.hasIncrement() || mutation.hasPutNewest() || mutation.hasReadTimestamp();
-      reads |= mutation.getPut().getInPlace();
+      Put.TimestampUse use = mutation.getPut().getTimestampUse();
+      reads |= use == Put.TimestampUse.IN_PLACE || use == Put.TimestampUse.IN_PLACE_OF_ANY;
     }
     return reads;
   }

@@ -13,6 +13,7 @@ public final class RequestFailure extends CompletionException {
   public enum Reason {
     INVALID,
     NO_SUCH_TABLE,
+    NO_SUCH_FAMILY,
     TIMED_OUT,
     STORAGE_FULL,
     OVERLOADED,

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.ClockReading;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -20,6 +21,7 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -75,13 +77,19 @@ enum RequestKind {
    * A reply, or one part of it.
    *
    * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
+   * @param clock the server's, if a write asked for it
    */
-  record Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {}
+  record Reply(
+      List<Answer> answers, Progress progress, long nextAppendNanos, Optional<ClockReading> clock) {
+    Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {
+      this(answers, progress, nextAppendNanos, Optional.empty());
+    }
+  }
 
-  CompletableFuture<Reply> send(Network network, Batch batch) {
+  CompletableFuture<Reply> send(Network network, Batch batch, ServerClockReadings clocks) {
     Message request =
         switch (this) {
-          case WRITE -> write(batch);
+          case WRITE -> write(batch, clocks);
           case GET -> read(batch);
           case SCAN -> scan(batch);
         };
@@ -117,13 +125,18 @@ enum RequestKind {
     };
   }
 
-  private static WriteRequest write(Batch batch) {
+  private static WriteRequest write(Batch batch, ServerClockReadings clocks) {
     var request =
         WriteRequest.newBuilder()
             .setClientId(batch.clientId())
             .setFinishedBelow(batch.finishedBelow())
             .setAcceptsParts(true)
             .setOutstanding(batch.outstanding());
+    // A change with a timeout of its own has a caller who may write again once that has passed.
+    if (batch.attempts().stream()
+        .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
+      request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
+    }
     for (Attempt attempt : batch.attempts()) {
       request.addChanges(
           ((Change) attempt.request.body)
@@ -140,7 +153,8 @@ enum RequestKind {
     return new Reply(
         answers(reply.getOutcomesList(), Outcome::getRefusal),
         reply.getProgress(),
-        TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()));
+        TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()),
+        reply.hasNow() ? Optional.of(reply.getNow()) : Optional.empty());
   }
 
   private static Reply replyOf(ReadReply reply) {

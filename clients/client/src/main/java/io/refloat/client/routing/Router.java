@@ -292,7 +292,8 @@ public final class Router implements RowTransport, AutoCloseable {
   private void refused(Attempt attempt, Refusal refusal) {
     Request request = attempt.request;
     if (refusal.getReason() == Refusal.Reason.INVALID) {
-      giveUp(request, Reason.INVALID, refusal.getMessage());
+      Reason why = refusal.getNoSuchFamily() ? Reason.NO_SUCH_FAMILY : Reason.INVALID;
+      giveUp(request, why, refusal.getMessage());
       return;
     }
     if (refusal.getReason() == Refusal.Reason.STORAGE_FULL) {

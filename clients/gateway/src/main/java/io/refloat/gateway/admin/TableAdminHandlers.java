@@ -20,6 +20,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.protocol.table.Granularity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -30,6 +31,9 @@ import java.util.function.Supplier;
 public final class TableAdminHandlers {
   /** Keeps a response with every family of every table far below the 4 MB that clients take. */
   private static final int MAX_TABLES_PER_PAGE = 100;
+
+  /** The number of the granularity MICROS, which is newer than our generated classes. */
+  private static final int MICROS = 2;
 
   private final Admin admin;
   private final ResourceNames names;
@@ -45,9 +49,7 @@ public final class TableAdminHandlers {
   public Table create(CreateTableRequest request, GatewayCall call) {
     String resource = request.getParent() + "/tables/" + request.getTableId();
     String table = names.table(resource);
-    if (request.getTable().getGranularity() == Table.TimestampGranularity.UNRECOGNIZED) {
-      throw unimplemented("the granularity " + request.getTable().getGranularityValue());
-    }
+    Granularity granularity = granularityOf(request.getTable());
     List<Family> families =
         request.getTable().getColumnFamiliesMap().entrySet().stream()
             .map(family -> GcRules.family(family.getKey(), family.getValue().getGcRule()))
@@ -60,14 +62,24 @@ public final class TableAdminHandlers {
             .filter(key -> !key.isEmpty())
             .distinct()
             .toList();
-    run(OperationRequest.createTable(table, families, splits), call);
-    return describe(resource, families);
+    run(OperationRequest.createTable(table, families, splits, granularity), call);
+    return describe(resource, families, granularity);
+  }
+
+  private static Granularity granularityOf(Table wanted) {
+    return switch (wanted.getGranularityValue()) {
+      case Table.TimestampGranularity.TIMESTAMP_GRANULARITY_UNSPECIFIED_VALUE,
+          Table.TimestampGranularity.MILLIS_VALUE ->
+          Granularity.MILLIS;
+      case MICROS -> Granularity.MICROS;
+      default -> throw unimplemented("the granularity " + wanted.getGranularityValue());
+    };
   }
 
   public Table get(GetTableRequest request, GatewayCall call) {
     boolean withSchema = showsSchema(request.getView(), true);
-    List<Family> families = familiesOf(names.table(request.getName()), call);
-    return withSchema ? describe(request.getName(), families) : named(request.getName());
+    TableInfo table = lookUp(names.table(request.getName()), call);
+    return withSchema ? describe(request.getName(), table) : named(request.getName());
   }
 
   public ListTablesResponse list(ListTablesRequest request, GatewayCall call) {
@@ -90,7 +102,7 @@ public final class TableAdminHandlers {
     var page = ListTablesResponse.newBuilder();
     for (TableInfo table : rest.subList(0, Math.min(size, rest.size()))) {
       String resource = request.getParent() + "/tables/" + table.name();
-      page.addTables(withSchema ? describe(resource, table.families()) : named(resource));
+      page.addTables(withSchema ? describe(resource, table) : named(resource));
     }
     return page.setNextPageToken(rest.size() > size ? rest.get(size - 1).name() : "").build();
   }
@@ -105,18 +117,15 @@ public final class TableAdminHandlers {
     if (request.getModificationsCount() == 0) {
       throw invalid("there must be a modification");
     }
-    var changes = new FamilyChanges(familiesOf(table, call));
+    TableInfo before = lookUp(table, call);
+    var changes = new FamilyChanges(before.families());
     request.getModificationsList().forEach(changes::apply);
     changes.toOperation(table).ifPresent(operation -> run(operation, call));
-    return describe(request.getName(), familiesAfter(changes, table, call));
-  }
-
-  /** Other alterations may have come first. Failing to look must not fail one that is done. */
-  private List<Family> familiesAfter(FamilyChanges changes, String table, GatewayCall call) {
     try {
-      return familiesOf(table, call);
+      return describe(request.getName(), lookUp(table, call));
     } catch (RefloatException e) {
-      return changes.families();
+      // Other alterations may have come first, but failing to look must not fail one that is done.
+      return describe(request.getName(), changes.families(), before.granularity());
     }
   }
 
@@ -125,8 +134,8 @@ public final class TableAdminHandlers {
     admin.run(operation.withSubmitter(call.caller().orElse("gateway")), call.end());
   }
 
-  private List<Family> familiesOf(String table, GatewayCall call) {
-    return inTurn(call, () -> admin.table(table).families());
+  private TableInfo lookUp(String table, GatewayCall call) {
+    return inTurn(call, () -> admin.table(table));
   }
 
   private <T> T inTurn(GatewayCall call, Supplier<T> fetch) {
@@ -152,8 +161,14 @@ public final class TableAdminHandlers {
     return Table.newBuilder().setName(resource).build();
   }
 
-  private static Table describe(String resource, List<Family> families) {
-    var table = named(resource).toBuilder().setGranularity(Table.TimestampGranularity.MILLIS);
+  private static Table describe(String resource, TableInfo table) {
+    return describe(resource, table.families(), table.granularity());
+  }
+
+  private static Table describe(String resource, List<Family> families, Granularity granularity) {
+    var table = named(resource).toBuilder();
+    table.setGranularityValue(
+        granularity == Granularity.MILLIS ? Table.TimestampGranularity.MILLIS_VALUE : MICROS);
     for (Family family : families) {
       table.putColumnFamilies(
           family.name(), ColumnFamily.newBuilder().setGcRule(GcRules.rule(family)).build());

@@ -7,6 +7,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
@@ -15,14 +16,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each call a thread, on which its request is checked, parsed and answered. */
 public final class CallDispatcher {
+  /** What else comes late does no harm, or does not say when it began. */
+  private static final Set<String> WRITES =
+      Set.of("MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow");
+
   private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
   private final CallMemory memory;
+  private final LateAttempts lateAttempts;
   private final Environment environment;
 
   /** Answers with any number of responses. Sending one waits until the caller has room for it. */
@@ -32,6 +39,7 @@ public final class CallDispatcher {
 
   public CallDispatcher(long memoryBytes, Environment environment) {
     this.memory = new CallMemory(memoryBytes, environment);
+    this.lateAttempts = new LateAttempts(environment);
     this.environment = environment;
   }
 
@@ -49,8 +57,12 @@ public final class CallDispatcher {
             Objects.requireNonNull(method.getServiceName()), ServerServiceDefinition::builder)
         .addMethod(
             method.toBuilder(ReceivedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
-            (stream, _) -> {
+            (stream, headers) -> {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
+              if (WRITES.contains(endpoint.name)) {
+                call.countDelay(lateAttempts, headers, stream.getAttributes());
+              }
+              call.finishAtDeadline();
               // With room for a second request, all that the caller sends is seen and counted.
               stream.request(2);
               return new RequestListener(endpoint, call);
@@ -61,12 +73,17 @@ public final class CallDispatcher {
     return services.values().stream().map(ServerServiceDefinition.Builder::build).toList();
   }
 
+  /** The port must have this, which gives each connection what its calls share. */
+  public ServerTransportFilter connections() {
+    return CallerClock.forEachConnection(environment);
+  }
+
   /** The port must have these, since a call begins with its tracer. */
   public ServerStreamTracer.Factory tracers() {
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        var call = new GatewayCall(memory, environment);
+        var call = new GatewayCall(memory, ClientLibrary.of(headers), environment);
         call.takeTimeoutFrom(headers);
         return call.tracer();
       }

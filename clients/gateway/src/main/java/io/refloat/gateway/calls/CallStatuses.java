@@ -3,6 +3,7 @@ package io.refloat.gateway.calls;
 import com.google.common.base.Ascii;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.client.MissingFamilyException;
 import io.refloat.client.RefloatException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,11 @@ public final class CallStatuses {
 
   public static StatusRuntimeException unimplemented(String what) {
     return failure(Status.UNIMPLEMENTED, "Refloat does not support " + what);
+  }
+
+  /** How Bigtable answers a filter that names a family which the table lacks. */
+  public static StatusRuntimeException notFound(MissingFamilyException missing) {
+    return failure(Status.NOT_FOUND, String.valueOf(missing.getMessage()));
   }
 
   public static StatusRuntimeException failure(Status code, String why) {

@@ -2,8 +2,8 @@ package io.refloat.gateway.calls;
 
 import static io.refloat.gateway.calls.CallStatuses.failure;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -17,7 +17,6 @@ import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayCall {
   private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
-
-  /** By the caller's clock. With its timeout, that is a deadline which no delay can stretch. */
-  private static final Metadata.Key<String> ATTEMPT_BEGAN =
-      Metadata.Key.of("bigtable-client-attempt-epoch-usec", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final Status LATE =
       Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
@@ -57,6 +52,7 @@ public final class GatewayCall {
    */
   private final Reservation forCopy;
 
+  private final ClientLibrary library;
   private final Environment environment;
   private final Signal writable;
   private final AtomicLong steps = new AtomicLong();
@@ -74,7 +70,8 @@ public final class GatewayCall {
   private boolean sentHeaders;
   private boolean beganChange;
 
-  GatewayCall(CallMemory memory, Environment environment) {
+  GatewayCall(CallMemory memory, ClientLibrary library, Environment environment) {
+    this.library = library;
     account = memory.open(this::evict);
     onStream = account.reserve();
     forCopy = account.reserve();
@@ -95,7 +92,7 @@ public final class GatewayCall {
       call.stream = stream;
     }
     call.caller = AccessControl.caller().map(CertificateHolder::name);
-    call.timeout.ifPresent(call::finishAfter);
+
     call.account.belongTo(AccessControl.whoMakes(stream));
     call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
@@ -104,6 +101,10 @@ public final class GatewayCall {
   /** The name in the caller's certificate. */
   public Optional<String> caller() {
     return caller;
+  }
+
+  public ClientLibrary library() {
+    return library;
   }
 
   /** An empty reservation, which its user closes. */
@@ -215,6 +216,10 @@ public final class GatewayCall {
 
   /** Ends the call, unless it has ended. What is unsent stays counted until it has left. */
   void finish(Status status) {
+    finish(status, new Metadata());
+  }
+
+  private void finish(Status status, Metadata trailers) {
     synchronized (this) {
       if (ended != null || stream == null) {
         return;
@@ -222,7 +227,7 @@ public final class GatewayCall {
       boolean notBegun =
           CallMemory.NO_MEMORY.equals(status.getDescription()) && !beganChange && !sentHeaders;
       ended = notBegun ? status.withDescription(CallMemory.NOT_BEGUN) : status;
-      stream.close(ended, new Metadata());
+      stream.close(ended, trailers);
     }
     end.complete(true);
     writable.raise();
@@ -231,17 +236,26 @@ public final class GatewayCall {
   /** Takes the caller's timeout away from gRPC, which would end the call by a bare reset. */
   void takeTimeoutFrom(Metadata headers) {
     timeout = Optional.ofNullable(headers.get(GrpcUtil.TIMEOUT_KEY)).map(Duration::ofNanos);
-    Long sentMicros = Longs.tryParse(Objects.requireNonNullElse(headers.get(ATTEMPT_BEGAN), ""));
-    if (sentMicros != null && sentMicros > 0) {
-      long heldUp = Math.max(0, environment.wallMicros() - sentMicros);
-      timeout = timeout.map(whole -> whole.minus(heldUp, ChronoUnit.MICROS));
-    }
+
     headers.discardAll(GrpcUtil.TIMEOUT_KEY);
   }
 
-  private void finishAfter(Duration time) {
-    Environment.Alarm alarm = environment.after(time, () -> finish(LATE));
-    var _ = end.thenRun(alarm::cancel);
+  /** Takes off the timeout what the call has spent on its way, or ends it if that is too much. */
+  void countDelay(LateAttempts late, Metadata headers, Attributes connection) {
+    try {
+      timeout = timeout.map(whole -> late.timeLeft(whole, beganNanos, headers, connection));
+    } catch (StatusRuntimeException e) {
+      finish(e.getStatus(), Objects.requireNonNull(e.getTrailers()));
+    }
+  }
+
+  void finishAtDeadline() {
+    timeLeft()
+        .ifPresent(
+            time -> {
+              Environment.Alarm alarm = environment.after(time, () -> finish(LATE));
+              var _ = end.thenRun(alarm::cancel);
+            });
   }
 
   /** Nothing is left but for the caller to read the end. */

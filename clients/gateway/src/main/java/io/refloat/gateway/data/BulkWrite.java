@@ -10,24 +10,24 @@ import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
 import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.CallStatuses;
+import io.refloat.gateway.calls.GatewayCall;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one MutateRows. Each entry succeeds or fails alone, and those of one row take effect in
- * their order. Rows that must be read first are worked off a few at a time, beside the others.
+ * their order. It goes in rounds, which send one change for each row. Rows that must be read first
+ * are worked off a few at a time, beside the others.
  */
 final class BulkWrite {
   /** Its futures in the client library, and if it fails, an exception. */
@@ -35,61 +35,86 @@ final class BulkWrite {
 
   private static final int TRANSACTIONS_AT_ONCE = 8;
   private static final int ENTRIES_PER_RESPONSE = 1_000;
-  private static final Set<Status.Code> AT_FAULT =
-      Set.of(Status.Code.INVALID_ARGUMENT, Status.Code.UNIMPLEMENTED);
 
-  private final List<MutateRowsRequest.Entry> entries;
+  /** No round but the first begins in this last part of the caller's time. */
+  private static final int PART_KEPT_FOR_THE_ANSWER = 8;
+
+  private static final Status OUT_OF_TIME =
+      Status.UNAVAILABLE.withDescription(
+          "the deadline is near, so the gateway has not begun this one");
+
   private final Status[] outcomes;
-  private final @Nullable RowMutations[] mutations;
-  private final Set<ByteString> rowsToRead = new HashSet<>();
+  private final List<RowEntries> rows = new ArrayList<>();
+  private final GatewayCall call;
 
-  BulkWrite(List<MutateRowsRequest.Entry> entries) {
-    this.entries = entries;
+  BulkWrite(List<MutateRowsRequest.Entry> entries, GatewayCall call) {
+    this.call = call;
     this.outcomes = new Status[entries.size()];
-    this.mutations = new RowMutations[entries.size()];
-    Arrays.fill(outcomes, Status.OK);
-    for (int i = 0; i < entries.size(); i++) {
-      int index = i;
-      attempt(index, () -> prepare(index));
+    Map<ByteString, List<RowEntries.Entry>> byRow = new LinkedHashMap<>();
+    for (int index = 0; index < entries.size(); index++) {
+      MutateRowsRequest.Entry entry = entries.get(index);
+      try {
+        var own =
+            RowMutations.atLeastOne(entry.getRowKey(), entry.getMutationsList(), call.library());
+        byRow
+            .computeIfAbsent(own.row(), _ -> new ArrayList<>(1))
+            .add(
+                new RowEntries.Entry(
+                    index, own, entry.getMutationsCount(), entry.getSerializedSize()));
+      } catch (RuntimeException e) {
+        outcomes[index] = CallStatuses.of(e);
+      }
     }
+    byRow
+        .values()
+        .forEach(
+            row -> rows.add(new RowEntries(row, (outcome, index) -> outcomes[index] = outcome)));
   }
 
-  private void prepare(int index) {
-    MutateRowsRequest.Entry entry = entries.get(index);
-    RowMutations own = RowMutations.atLeastOne(entry.getRowKey(), entry.getMutationsList());
-    mutations[index] = own;
-    if (!own.columnsRead().isEmpty()) {
-      rowsToRead.add(entry.getRowKey());
-    }
-  }
-
-  /** Returns once every entry has ended. {@code alone} applies one, and blocks. */
+  /**
+   * Returns once every entry has an outcome. {@code alone} applies one change, and blocks. A caller
+   * whose deadline passed would send all entries again, so the last are turned down before that.
+   */
   void apply(Table table, Consumer<RowMutations> alone, Environment environment) {
-    var blind = new ArrayList<Integer>();
+    Duration kept = call.timeLeft().orElse(Duration.ZERO).dividedBy(PART_KEPT_FOR_THE_ANSWER);
+    do {
+      round(table, alone, environment);
+      rows.removeIf(RowEntries::isDone);
+    } while (!rows.isEmpty() && call.timeLeft().filter(left -> left.compareTo(kept) < 0).isEmpty());
+    rows.forEach(row -> row.giveUp(OUT_OF_TIME));
+  }
+
+  private void round(Table table, Consumer<RowMutations> alone, Environment environment) {
+    var blind = new ArrayList<RowEntries>();
     var changes = new ArrayList<RowChange>();
-    Map<ByteString, List<Integer>> byRowToRead = new LinkedHashMap<>();
-    for (int i = 0; i < entries.size(); i++) {
-      RowMutations own = mutations[i];
-      ByteString row = entries.get(i).getRowKey();
-      if (own != null && rowsToRead.contains(row)) {
-        byRowToRead.computeIfAbsent(row, _ -> new ArrayList<>()).add(i);
-      } else if (own != null && attempt(i, () -> changes.add(own.toChange(List.of())))) {
-        blind.add(i);
+    Queue<RowEntries> toRead = new ConcurrentLinkedQueue<>();
+    for (RowEntries row : rows) {
+      try {
+        RowMutations next = row.next();
+        if (next.columnsRead().isEmpty()) {
+          changes.add(next.toChange(List.of()));
+          blind.add(row);
+        } else {
+          toRead.add(row);
+        }
+      } catch (RuntimeException e) {
+        row.ended(CallStatuses.of(e));
       }
     }
     List<CompletableFuture<WriteResult>> sent = table.writeAllAsync(changes);
-    applyAlone(new ConcurrentLinkedQueue<>(byRowToRead.values()), alone, environment);
+    applyAlone(toRead, alone, environment);
     for (int i = 0; i < sent.size(); i++) {
-      attempt(blind.get(i), sent.get(i)::join);
+      blind.get(i).ended(outcomeOf(sent.get(i)::join));
     }
   }
 
-  private void applyAlone(
-      Queue<List<Integer>> rows, Consumer<RowMutations> alone, Environment environment) {
+  private static void applyAlone(
+      Queue<RowEntries> rows, Consumer<RowMutations> alone, Environment environment) {
     Runnable work =
         () -> {
-          for (List<Integer> row = rows.poll(); row != null; row = rows.poll()) {
-            applyInOrder(row, alone);
+          for (RowEntries row = rows.poll(); row != null; row = rows.poll()) {
+            RowMutations next = row.next();
+            row.ended(outcomeOf(() -> alone.accept(next)));
           }
         };
     IntStream.range(0, Math.min(rows.size(), TRANSACTIONS_AT_ONCE))
@@ -98,29 +123,12 @@ final class BulkWrite {
         .forEach(CompletableFuture::join);
   }
 
-  /**
-   * An entry that failed may yet land, or be sent again, and must not find later ones before it.
-   */
-  private void applyInOrder(List<Integer> row, Consumer<RowMutations> alone) {
-    Status stop = null;
-    for (int index : row) {
-      if (stop != null) {
-        outcomes[index] = stop;
-      } else if (!attempt(index, () -> alone.accept(Objects.requireNonNull(mutations[index])))
-          && !AT_FAULT.contains(outcomes[index].getCode())) {
-        stop =
-            outcomes[index].withDescription("not sent, because an earlier entry of its row failed");
-      }
-    }
-  }
-
-  private boolean attempt(int index, Runnable step) {
+  private static Status outcomeOf(Runnable step) {
     try {
       step.run();
-      return true;
+      return Status.OK;
     } catch (RuntimeException e) {
-      outcomes[index] = CallStatuses.of(e);
-      return false;
+      return CallStatuses.of(e);
     }
   }
 

@@ -20,12 +20,15 @@ final class ChunkWriter {
   private final Consumer<ReadRowsResponse> responses;
   private ReadRowsResponse.Builder pending = ReadRowsResponse.newBuilder();
   private int pendingBytes;
+  private ByteString lastKeySent = ByteString.EMPTY;
+  private ByteString scannedThrough = ByteString.EMPTY;
 
   ChunkWriter(Consumer<ReadRowsResponse> responses) {
     this.responses = responses;
   }
 
   void write(ByteString key, List<LabeledCell> cells) {
+    lastKeySent = key;
     LabeledCell previous = null;
     int left = cells.size();
     for (LabeledCell cell : cells) {
@@ -46,10 +49,18 @@ final class ChunkWriter {
     }
   }
 
+  /** No row up to this key is left to be written. */
+  void noteScannedThrough(ByteString key) {
+    scannedThrough = key;
+  }
+
   /** Shows that a scan which finds nothing is alive, and spares a retry from beginning again. */
-  void writeScannedThrough(ByteString key) {
+  void flushWithProgress() {
     flush();
-    responses.accept(ReadRowsResponse.newBuilder().setLastScannedRowKey(key).build());
+    if (!scannedThrough.equals(lastKeySent)) {
+      lastKeySent = scannedThrough;
+      responses.accept(ReadRowsResponse.newBuilder().setLastScannedRowKey(lastKeySent).build());
+    }
   }
 
   void flush() {

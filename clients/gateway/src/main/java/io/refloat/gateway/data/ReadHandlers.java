@@ -1,12 +1,14 @@
 package io.refloat.gateway.data;
 
 import static io.refloat.gateway.calls.CallStatuses.invalid;
+import static io.refloat.gateway.calls.CallStatuses.notFound;
 import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
+import io.refloat.client.MissingFamilyException;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
@@ -48,6 +50,7 @@ public final class ReadHandlers {
       case REQUEST_STATS_FULL, UNRECOGNIZED ->
           throw unimplemented("the request_stats_view " + request.getRequestStatsView());
     }
+    HBaseScans.check(request, call.library());
     if (request.getRowsLimit() < 0) {
       throw invalid("rows_limit cannot be negative");
     }
@@ -56,6 +59,8 @@ public final class ReadHandlers {
       var filter = new CompiledFilter(request.getFilter(), meter);
       List<RowSpan> spans = RowSpan.allOf(request.getRows());
       new RowStream(table, spans, filter, limit, call, new ChunkWriter(out)).run();
+    } catch (MissingFamilyException e) {
+      throw notFound(e);
     }
   }
 

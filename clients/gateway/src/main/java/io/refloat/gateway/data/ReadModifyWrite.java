@@ -60,7 +60,7 @@ final class ReadModifyWrite {
   }
 
   Row increment(Table table) {
-    RowChange change = RowChange.of(row);
+    RowChange change = RowChange.of(row).keepingFutureTimestamps();
     rules.forEach(
         (column, own) ->
             change.increment(
@@ -77,7 +77,7 @@ final class ReadModifyWrite {
     Map<ColumnName, ByteString> newest = new HashMap<>();
     stored.forEach(
         cell -> newest.putIfAbsent(new ColumnName(cell.family(), cell.qualifier()), cell.value()));
-    RowChange change = RowChange.of(row);
+    RowChange change = RowChange.of(row).keepingFutureTimestamps();
     var values = new ArrayList<ByteString>();
     rules.forEach(
         (column, own) -> {

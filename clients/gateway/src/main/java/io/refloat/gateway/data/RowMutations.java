@@ -7,6 +7,7 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.RowChange;
+import io.refloat.gateway.calls.ClientLibrary;
 import io.refloat.gateway.filter.Pushdown;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import io.refloat.gateway.filter.TimeInterval;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Bigtable's mutations of one row, as a change for the store. The store deletes whole columns only.
@@ -24,7 +26,10 @@ import java.util.Set;
  */
 final class RowMutations {
   private static final long SERVER_TIME = -1;
+
+  /** A field of Mutation, and one of its values, that are newer than our generated classes. */
   private static final int TIMESTAMP_ORIGIN = 7;
+
   private static final long CLIENT_AUTO_GENERATED = 2;
 
   /** Each such delete is compared with every version and put of its column. */
@@ -32,13 +37,15 @@ final class RowMutations {
 
   private final ByteString row;
   private final List<Mutation> mutations;
+  private final ClientLibrary library;
   private final Map<ColumnName, List<RangedDelete>> rangedDeletes = new LinkedHashMap<>();
 
   private record RangedDelete(int position, TimeInterval times) {}
 
   /** Throws if a mutation is at fault. There may be none. */
-  RowMutations(ByteString row, List<Mutation> mutations) {
+  RowMutations(ByteString row, List<Mutation> mutations, ClientLibrary library) {
     this.row = row;
+    this.library = library;
     this.mutations = mutations;
     int count = 0;
     for (int position = 0; position < mutations.size(); position++) {
@@ -57,11 +64,48 @@ final class RowMutations {
     }
   }
 
-  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations) {
+  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations, ClientLibrary library) {
     if (mutations.isEmpty()) {
       throw invalid("a row's change needs at least one mutation");
     }
-    return new RowMutations(row, mutations);
+    return new RowMutations(row, mutations, library);
+  }
+
+  /** The mutations of all {@code parts}, which are of one row, in their order. */
+  static RowMutations joined(List<RowMutations> parts) {
+    RowMutations first = parts.getFirst();
+    return parts.size() == 1
+        ? first
+        : new RowMutations(
+            first.row,
+            parts.stream().flatMap(part -> part.mutations.stream()).toList(),
+            first.library);
+  }
+
+  /** The columns in which it sets a cell. */
+  Stream<ColumnName> columnsSet() {
+    return cellsSet().map(RowMutations::columnOf);
+  }
+
+  /**
+   * Whether it does the same in one change with earlier puts to these columns as it does after
+   * them. A change has one time of the server's, and applies no limit on versions between its
+   * parts.
+   */
+  boolean canJoinPutsTo(Set<ColumnName> columns) {
+    Stream<ColumnName> stamped =
+        cellsSet()
+            .filter(cell -> cell.getTimestampMicros() == SERVER_TIME)
+            .map(RowMutations::columnOf);
+    return Stream.concat(stamped, columnsRead().stream()).noneMatch(columns::contains);
+  }
+
+  private Stream<Mutation.SetCell> cellsSet() {
+    return mutations.stream().filter(Mutation::hasSetCell).map(Mutation::getSetCell);
+  }
+
+  private static ColumnName columnOf(Mutation.SetCell cell) {
+    return new ColumnName(cell.getFamilyName(), cell.getColumnQualifier());
   }
 
   ByteString row() {
@@ -124,19 +168,25 @@ final class RowMutations {
     String family = cell.getFamilyName();
     ByteString qualifier = cell.getColumnQualifier();
     long micros = cell.getTimestampMicros();
-    var origin = mutations.get(position).getUnknownFields().getField(TIMESTAMP_ORIGIN);
-    if (micros > 0 && origin.getVarintList().contains(CLIENT_AUTO_GENERATED)) {
-      micros -= micros % 1_000;
-    }
+
     if (!rangedDeletes.isEmpty()
         && isDeletedAfter(position, new ColumnName(family, qualifier), micros)) {
       return;
     }
     if (micros == SERVER_TIME) {
       change.put(family, qualifier, cell.getValue());
+    } else if (isStampedByLibrary(mutations.get(position)) && micros % 1_000 != 0) {
+      change.putRounded(family, qualifier, micros, cell.getValue());
+    } else if (library.isHBase()) {
+      change.putInPlaceOfAny(family, qualifier, micros, cell.getValue());
     } else {
       change.putInPlace(family, qualifier, micros, cell.getValue());
     }
+  }
+
+  private static boolean isStampedByLibrary(Mutation mutation) {
+    var origin = mutation.getUnknownFields().getField(TIMESTAMP_ORIGIN);
+    return origin.getVarintList().contains(CLIENT_AUTO_GENERATED);
   }
 
   private boolean isDeletedAfter(int position, ColumnName column, long micros) {

@@ -3,14 +3,12 @@ package io.refloat.gateway.data;
 import com.google.common.collect.Iterables;
 import io.grpc.StatusRuntimeException;
 import io.refloat.client.Cells;
-import io.refloat.client.RefloatException;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.filter.CompiledFilter;
 import io.refloat.gateway.filter.LabeledCell;
-import io.refloat.gateway.filter.Pushdown;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,8 +31,8 @@ final class RowStream {
   private final ChunkWriter out;
   private final Deque<RowSpan> spans;
 
-  private Cells selection;
-  private boolean narrowed = true;
+  private final Cells selection;
+
   private long rowsLeft;
   private long rowsFilteredOut;
   private int spansPerRound = FIRST_SPANS_PER_ROUND;
@@ -49,7 +47,7 @@ final class RowStream {
     this.table = table;
     this.spans = new ArrayDeque<>(spans);
     this.filter = filter;
-    this.selection = filter.pushdown().cells();
+    this.selection = filter.pushdown().cells().requiringFamilies(filter.families());
     this.rowsLeft = limit;
     this.call = call;
     this.out = out;
@@ -58,6 +56,7 @@ final class RowStream {
   void run() {
     while (!spans.isEmpty() && rowsLeft > 0) {
       call.checkAlive();
+      out.flushWithProgress();
       try (Reservation held = call.reserve()) {
         List<FirstPage> round = fetchRound(held);
         if (!round.isEmpty()) {
@@ -66,8 +65,8 @@ final class RowStream {
           round.forEach(this::sendSpan);
         }
       }
-      out.flush();
     }
+    out.flush();
   }
 
   private record FirstPage(SpanReader reader, CompletableFuture<List<Row>> rows) {}
@@ -85,43 +84,33 @@ final class RowStream {
       round.forEach(page -> SpanReader.await(page.rows));
       return round;
     } catch (RuntimeException e) {
-      if (narrowed && SpanReader.mayBeUnknownFamily(e)) {
-        narrowed = false;
-        selection = Pushdown.NONE.cells();
-      } else if (spansPerRound > 1 && spans.size() > 1 && e instanceof StatusRuntimeException) {
-        // There was no memory for all of them.
-        spansPerRound = 1;
-      } else {
+      if (spansPerRound == 1 || spans.size() == 1 || !(e instanceof StatusRuntimeException)) {
         throw e;
       }
+      // There was no memory for all of them.
+      spansPerRound = 1;
       return List.of();
     }
   }
 
   private void sendSpan(FirstPage first) {
-    RowSpan span = spans.remove();
-    first.rows.join().forEach(this::send);
-    for (boolean more = !span.isOneRow(); more && rowsLeft > 0; ) {
+    spans.remove();
+    sendPage(first.rows.join(), first.reader);
+    while (first.reader.hasNextPage() && rowsLeft > 0) {
       call.checkAlive();
       try (Reservation held = call.reserve()) {
         CompletableFuture<List<Row>> next = first.reader.nextPage(held, call.isMemoryShort());
         if (!next.isDone()) {
-          out.flush();
+          out.flushWithProgress();
         }
-        List<Row> rows = SpanReader.await(next);
-        more = !rows.isEmpty();
-        long leftBefore = rowsLeft;
-        rows.forEach(this::send);
-        if (more && rowsLeft == leftBefore) {
-          out.writeScannedThrough(rows.getLast().key());
-        }
-      } catch (RefloatException e) {
-        // A family that the filter names may have been dropped since the last page.
-        if (!SpanReader.mayBeUnknownFamily(e) || !first.reader.widenTo(Pushdown.NONE.cells())) {
-          throw e;
-        }
+        sendPage(SpanReader.await(next), first.reader);
       }
     }
+  }
+
+  private void sendPage(List<Row> rows, SpanReader reader) {
+    rows.forEach(this::send);
+    out.noteScannedThrough(reader.scannedThrough());
   }
 
   private void send(Row row) {

@@ -1,10 +1,12 @@
 package io.refloat.gateway.data;
 
 import static io.refloat.gateway.calls.CallStatuses.failure;
+import static io.refloat.gateway.calls.CallStatuses.notFound;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.client.Cells;
+import io.refloat.client.MissingFamilyException;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
@@ -15,6 +17,7 @@ import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.filter.Pushdown;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -43,37 +46,41 @@ final class RowTransactions {
             "Tries at an atomic change that began again, because its row had changed.");
   }
 
+  /** If a filter has named {@code families}, one that the table lacks is NOT_FOUND. */
   <T> T run(
       Table table,
       ByteString row,
       Pushdown needed,
+      Set<String> families,
       GatewayCall call,
       Function<Row, Decision<T>> rule) {
     RowSpan span = RowSpan.ofKey(row);
-    return locks.holding(table.name(), row, () -> untilUnopposed(table, span, needed, call, rule));
+    Cells cells = needed.cells().requiringFamilies(families);
+    Function<Reservation, Row> read = held -> read(table, span, cells, held);
+    try {
+      return locks.holding(
+          table.name(), row, () -> untilUnopposed(table, read, needed, call, rule));
+    } catch (MissingFamilyException e) {
+      throw families.isEmpty() ? e : notFound(e);
+    }
   }
 
   private <T> T untilUnopposed(
       Table table,
-      RowSpan span,
+      Function<Reservation, Row> read,
       Pushdown needed,
       GatewayCall call,
       Function<Row, Decision<T>> rule) {
-    Pushdown reading = needed;
     for (int tried = 0; tried < MAX_TRIES; tried++) {
       try (Reservation held = call.reserve()) {
         call.checkAlive();
-        Optional<Row> found = read(table, span, reading, held);
-        if (found.isEmpty()) {
-          reading = Pushdown.NONE;
-          continue;
-        }
-        Decision<T> decision = rule.apply(found.get());
+        Row found = read.apply(held);
+        Decision<T> decision = rule.apply(found);
         if (decision.change.isEmpty()) {
           return decision.answer.apply(List.of());
         }
         call.beginChange();
-        WriteResult result = table.write(guarded(decision.change.get(), reading, found.get()));
+        WriteResult result = table.write(guarded(decision.change.get(), needed, found));
         if (result.applied()) {
           return decision.answer.apply(result.counters());
         }
@@ -83,18 +90,9 @@ final class RowTransactions {
     throw failure(Status.ABORTED, "nothing was changed, because the row kept changing");
   }
 
-  /** Empty if the whole row must be read instead. */
-  private static Optional<Row> read(Table table, RowSpan span, Pushdown reading, Reservation held) {
-    try {
-      var reader = new SpanReader(table, span, reading.cells(), 1);
-      List<Row> rows = SpanReader.await(reader.nextPage(held, false));
-      return Optional.of(rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst());
-    } catch (RuntimeException e) {
-      if (reading.columns().isEmpty() || !SpanReader.mayBeUnknownFamily(e)) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+  private static Row read(Table table, RowSpan span, Cells cells, Reservation held) {
+    List<Row> rows = SpanReader.await(new SpanReader(table, span, cells, 1).nextPage(held, false));
+    return rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst();
   }
 
   /** If it only matters that some cell exists, no number of puts makes the change begin again. */

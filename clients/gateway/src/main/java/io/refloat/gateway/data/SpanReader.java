@@ -4,7 +4,6 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
-import io.refloat.client.RefloatException;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.Scanner;
@@ -12,6 +11,7 @@ import io.refloat.client.Table;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +35,15 @@ final class SpanReader {
   private final Table table;
   private final RowSpan span;
 
+  private final Cells cells;
+
   // One page is read at a time, and the library's callbacks for it come one after another.
-  private Cells cells;
-  private boolean widened;
   private @Nullable Scanner scanner;
   private long scannerLimit;
   private long scannerRows;
   private long rowsOfSmallPage = 1;
-  private ByteString lastKey = ByteString.EMPTY;
+  private @Nullable RowSpan rest;
+  private ByteString scannedThrough = ByteString.EMPTY;
   private @Nullable Reservation held;
   private long paidBytes;
   private @Nullable RuntimeException refusal;
@@ -51,11 +52,21 @@ final class SpanReader {
   SpanReader(Table table, RowSpan span, Cells cells, long likelyRows) {
     this.table = table.withPieceListener(piece -> pay(heapOf(piece)));
     this.span = span;
+    this.rest = span;
     this.cells = cells;
     this.scannerLimit = likelyRows;
   }
 
-  /** No rows means the end. A span of one row has one page, and must not be asked for another. */
+  boolean hasNextPage() {
+    return rest != null;
+  }
+
+  /** The pages so far had every row up to and including this key, which need not be a row's. */
+  ByteString scannedThrough() {
+    return scannedThrough;
+  }
+
+  /** A page may have no rows and still not be the last. */
   CompletableFuture<List<Row>> nextPage(Reservation payer, boolean small) {
     payer.add(HEAP_PER_READ);
     held = payer;
@@ -76,24 +87,15 @@ final class SpanReader {
     }
     if (scanner == null) {
       scannerRows = 0;
-      scanner = scannerOf(lastKey.isEmpty() ? span : span.after(lastKey));
+      scanner = scannerOf(Objects.requireNonNull(rest));
     }
     return scanner.nextPageAsync().handle(this::arrived);
   }
 
-  /** Goes on after the last row with {@code all}, and says whether it had not done so before. */
-  boolean widenTo(Cells all) {
-    if (widened) {
-      return false;
-    }
-    widened = true;
-    cells = all;
-    scanner = null;
-    return true;
-  }
-
   private Scanner scannerOf(RowSpan rest) {
-    return table.scan(Scan.range(rest.start(), rest.end()).select(cells).limit(scannerLimit));
+    return table
+        .scan(Scan.range(rest.start(), rest.end()).select(cells).limit(scannerLimit))
+        .withEmptyPages();
   }
 
   /** Waits, and throws the failure itself rather than a wrapper. */
@@ -105,11 +107,6 @@ final class SpanReader {
     }
   }
 
-  /** To Bigtable a family that a filter names need not exist. The store refuses such a read. */
-  static boolean mayBeUnknownFamily(RuntimeException failure) {
-    return failure instanceof RefloatException told && told.code() == RefloatException.Code.INVALID;
-  }
-
   private List<Row> arrived(@Nullable List<Row> rows, @Nullable Throwable failure) {
     if (rows == null) {
       // The library would pass a refusal off as one of its own errors.
@@ -118,12 +115,27 @@ final class SpanReader {
     long bytes = 0;
     for (Row row : rows) {
       bytes += heapOf(row);
-      lastKey = row.key();
     }
+    moveBeyond(rows);
     scannerRows += rows.size();
     rowsOfSmallPage = Math.max(rows.size() * SMALL_PAGE_BYTES / Math.max(bytes, 1), 1);
     pay(Math.max(bytes - paidBytes, 0));
     return rows;
+  }
+
+  private void moveBeyond(List<Row> rows) {
+    ByteString from = Objects.requireNonNull(rest).start();
+    Optional<ByteString> next = scanner == null ? Optional.empty() : scanner.position();
+    rest = next.map(key -> new RowSpan(key, span.end())).orElse(null);
+    if (!rows.isEmpty()) {
+      scannedThrough = rows.getLast().key();
+      if (scanner != null && scannerRows + rows.size() == scannerLimit) {
+        rest = span.after(scannedThrough);
+      }
+    } else if (!next.equals(Optional.of(from)) && !from.equals(span.end())) {
+      // The store tells only the first key that it has not looked at, so this lags by a page.
+      scannedThrough = from;
+    }
   }
 
   private static @Nullable Throwable unwrapped(@Nullable Throwable failure) {

@@ -25,6 +25,7 @@ import io.refloat.gateway.filter.Pushdown;
 import io.refloat.protocol.Limits;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
@@ -43,7 +44,10 @@ public final class WriteHandlers {
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
-    apply(table, RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList()), call);
+    apply(
+        table,
+        RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList(), call.library()),
+        call);
     return MutateRowResponse.getDefaultInstance();
   }
 
@@ -55,7 +59,7 @@ public final class WriteHandlers {
     }
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
-      var bulk = new BulkWrite(request.getEntriesList());
+      var bulk = new BulkWrite(request.getEntriesList(), call);
       call.beginChange();
       bulk.apply(table, mutations -> apply(table, mutations, call), environment);
       bulk.sendOutcomes(out);
@@ -66,8 +70,8 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
-    var ifTrue = new RowMutations(key, request.getTrueMutationsList());
-    var ifFalse = new RowMutations(key, request.getFalseMutationsList());
+    var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call.library());
+    var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call.library());
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
       throw invalid("there must be true_mutations or false_mutations");
     }
@@ -84,6 +88,7 @@ public final class WriteHandlers {
           table,
           key,
           needed,
+          predicate.families(),
           call,
           row -> choose(matches(predicate, row, call), ifTrue, ifFalse, row));
     }
@@ -97,7 +102,8 @@ public final class WriteHandlers {
     com.google.bigtable.v2.Row changed;
     if (rules.needsRead()) {
       changed =
-          transactions.run(table, key, rules.cellsRead(), call, row -> rules.decide(row.cells()));
+          transactions.run(
+              table, key, rules.cellsRead(), Set.of(), call, row -> rules.decide(row.cells()));
     } else {
       call.beginChange();
       changed = rules.increment(table);
@@ -130,6 +136,7 @@ public final class WriteHandlers {
           table,
           mutations.row(),
           mutations.cellsRead(),
+          Set.of(),
           call,
           row -> new Decision<>(Optional.of(mutations.toChange(row.cells())), _ -> row));
     }

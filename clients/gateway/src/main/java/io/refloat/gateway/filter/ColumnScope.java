@@ -29,6 +29,9 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
 
   private static final int MAX_NAME_BYTES = 64 << 10;
 
+  /** The limit of {@link io.refloat.client.Cells#inEveryFamily}. */
+  private static final int MAX_IN_EVERY_FAMILY = 16;
+
   /** What is null fits any name. */
   record NamePattern(@Nullable String family, @Nullable ByteString qualifier) {
     Stream<NamePattern> intersect(NamePattern other) {
@@ -102,7 +105,8 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
       bytes += family.length() + qualifierBytes;
       names.add(new Pushdown.ColumnName(family, pattern.qualifier));
     }
-    return bytes > MAX_NAME_BYTES ? Set.of() : names;
+    long inEveryFamily = patterns.stream().filter(pattern -> pattern.family == null).count();
+    return bytes > MAX_NAME_BYTES || inEveryFamily > MAX_IN_EVERY_FAMILY ? Set.of() : names;
   }
 
   /** Whether the store would return just the columns that get through. */

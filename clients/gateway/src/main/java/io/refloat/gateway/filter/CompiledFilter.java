@@ -5,7 +5,9 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A row filter that has been checked, ready for any number of rows. */
 public final class CompiledFilter {
@@ -17,6 +19,7 @@ public final class CompiledFilter {
 
   private final Stage root;
   private final Pushdown pushdown;
+  private final Set<String> families = new LinkedHashSet<>();
 
   /** One node of a filter. Its cells are in order, both before and after, and are not changed. */
   interface Stage {
@@ -57,12 +60,17 @@ public final class CompiledFilter {
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
   public CompiledFilter(RowFilter filter, FilterMeter meter) {
-    root = FilterCompiler.compile(filter, meter);
+    root = FilterCompiler.compile(filter, meter, families::add);
     pushdown = PushdownPlanner.plan(filter);
   }
 
   public Pushdown pushdown() {
     return pushdown;
+  }
+
+  /** Those that any part of it names exactly, which the table must have. A pattern names none. */
+  public Set<String> families() {
+    return families;
   }
 
   /** Takes a row with at least the cells of the {@link #pushdown}. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -24,18 +25,20 @@ final class FilterCompiler {
   private static final Stage BLOCK = (_, _) -> List.of();
 
   private final FilterMeter meter;
+  private final Consumer<String> namedFamilies;
   private int depth;
   private int enclosingConditions;
   private int labels;
 
-  private FilterCompiler(FilterMeter meter) {
+  private FilterCompiler(FilterMeter meter, Consumer<String> namedFamilies) {
+    this.namedFamilies = namedFamilies;
     this.meter = meter;
   }
 
-  static Stage compile(RowFilter filter, FilterMeter meter) {
+  static Stage compile(RowFilter filter, FilterMeter meter, Consumer<String> namedFamilies) {
     require(
         filter.getSerializedSize() <= MAX_BYTES, "a filter has at most " + MAX_BYTES + " bytes");
-    return new FilterCompiler(meter).stage(filter);
+    return new FilterCompiler(meter, namedFamilies).stage(filter);
   }
 
   private Stage stage(RowFilter filter) {
@@ -143,6 +146,10 @@ final class FilterCompiler {
 
   private Stage family(String pattern) {
     require(!pattern.contains(":"), "family_name_regex_filter cannot contain ':'");
+    ByteRegex.literalOf(ByteString.copyFromUtf8(pattern))
+        .filter(name -> !name.isEmpty())
+        .map(ByteString::toStringUtf8)
+        .ifPresent(namedFamilies);
     return matching(
         ByteString.copyFromUtf8(pattern), cell -> ByteString.copyFromUtf8(cell.family()));
   }
@@ -152,9 +159,10 @@ final class FilterCompiler {
     return keeping((cell, spent) -> regex.matches(part.apply(cell), spent));
   }
 
-  private static Stage columnRange(ColumnRange columns) {
+  private Stage columnRange(ColumnRange columns) {
     String family = columns.getFamilyName();
     require(!family.isEmpty(), "column_range_filter needs a family");
+    namedFamilies.accept(family);
     ByteInterval range = ByteInterval.of(columns);
     return keeping(
         (cell, spent) -> cell.family().equals(family) && range.contains(cell.qualifier(), spent));

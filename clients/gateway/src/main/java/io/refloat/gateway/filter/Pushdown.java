@@ -41,7 +41,9 @@ public record Pushdown(
                 .distinct()
                 .limit(Limits.MAX_FAMILIES + 1)
                 .collect(Collectors.toSet());
-    return new Pushdown(named, TimeInterval.ALWAYS, versions, Integer.MAX_VALUE, false);
+    boolean wholeRow = named.contains(new ColumnName(ColumnName.ANY_FAMILY, null));
+    return new Pushdown(
+        wholeRow ? Set.of() : named, TimeInterval.ALWAYS, versions, Integer.MAX_VALUE, false);
   }
 
   /** These cells, and every version of some more columns. */

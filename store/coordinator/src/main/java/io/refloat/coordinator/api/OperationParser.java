@@ -29,6 +29,7 @@ import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.Granularity;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ import java.util.stream.Stream;
 /** Turns requests into operations, refusing those that are wrong whatever the cluster's state. */
 final class OperationParser {
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*+");
+  private static final Pattern FAMILY_NAME = Pattern.compile("[\\w.-]++");
   private static final Pattern CLAIMED_NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final int MAX_TOKEN_LENGTH = 256;
   private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
@@ -82,7 +84,8 @@ final class OperationParser {
           create(
               table,
               families(request.getCreateTable().getFamiliesList()),
-              request.getCreateTable().getSplitKeysList());
+              request.getCreateTable().getSplitKeysList(),
+              request.getCreateTable().getGranularity());
       case ALTER_TABLE -> alter(table, request.getAlterTable());
       case DROP_TABLE -> new DropTable(table);
       case HOLD_TABLE -> new HoldTable(table);
@@ -159,17 +162,33 @@ final class OperationParser {
   }
 
   static String name(String of, String name) {
-    if (name.length() > Limits.MAX_NAME_LENGTH || !NAME.matcher(name).matches()) {
+    return checked(of, name, NAME, "'_', and (not first) '-' or '.'");
+  }
+
+  /** As in Bigtable, a family's name may begin with any of its characters. */
+  private static String familyName(String name) {
+    return checked("family", name, FAMILY_NAME, "'_', '-' or '.'");
+  }
+
+  private static String checked(String of, String name, Pattern valid, String signs) {
+    if (name.length() > Limits.MAX_NAME_LENGTH || !valid.matcher(name).matches()) {
       throw new IllegalArgumentException(
-          "%s is not a valid %s name: use up to %d letters, digits, '_', and (not first) '-' or '.'"
+          "%s is not a valid %s name: use up to %d letters, digits, %s"
               .formatted(
-                  new RowKey(name.getBytes(StandardCharsets.UTF_8)), of, Limits.MAX_NAME_LENGTH));
+                  new RowKey(name.getBytes(StandardCharsets.UTF_8)),
+                  of,
+                  Limits.MAX_NAME_LENGTH,
+                  signs));
     }
     return name;
   }
 
   private static CreateTable create(
-      String table, List<FamilyDescriptor> families, List<ByteString> splits) {
+      String table,
+      List<FamilyDescriptor> families,
+      List<ByteString> splits,
+      Granularity granularity) {
+    require(granularity != Granularity.UNRECOGNIZED, "the granularity is unknown");
     require(
         splits.size() < MAX_SPLIT_KEYS
             && splits.stream().mapToLong(ByteString::size).sum() <= MAX_SPLIT_KEY_BYTES,
@@ -186,7 +205,7 @@ final class OperationParser {
       }
       previous = key;
     }
-    return new CreateTable(table, families, keys);
+    return new CreateTable(table, families, keys, granularity);
   }
 
   private static AlterTable alter(String table, io.refloat.protocol.admin.AlterTable asked) {
@@ -198,14 +217,14 @@ final class OperationParser {
             .toList();
     List<String> dropped = List.copyOf(asked.getDropFamiliesList());
     require(!changes.isEmpty() || !dropped.isEmpty(), "the alter changes nothing");
-    dropped.forEach(family -> name("family", family));
+    dropped.forEach(OperationParser::familyName);
     requireDistinct(
         Stream.concat(changes.stream().map(FamilyAlteration::name), dropped.stream()).toList());
     return new AlterTable(table, changes, dropped);
   }
 
   private static FamilyAlteration change(io.refloat.protocol.admin.FamilyChange asked) {
-    String name = name("family", asked.getName());
+    String name = familyName(asked.getName());
     Optional<Integer> versions =
         asked.hasMaxVersions() ? Optional.of(asked.getMaxVersions()) : Optional.empty();
     Optional<Long> age =
@@ -239,7 +258,7 @@ final class OperationParser {
     requireFew(messages.size());
     var families = new ArrayList<FamilyDescriptor>();
     for (FamilySchema message : messages) {
-      String name = name("family", message.getName());
+      String name = familyName(message.getName());
       requireLimits(name, message.getMaxVersions(), message.getMaxAgeMicros());
       families.add(
           FamilyDescriptor.wanted(name, message.getMaxVersions(), message.getMaxAgeMicros()));

@@ -57,7 +57,8 @@ public final class StateWire {
         TableSchema.newBuilder()
             .setId(schema.table().value())
             .setName(schema.name())
-            .setVersion(schema.version());
+            .setVersion(schema.version())
+            .setGranularity(schema.granularity());
     for (FamilyDescriptor family : schema.families()) {
       var added =
           message

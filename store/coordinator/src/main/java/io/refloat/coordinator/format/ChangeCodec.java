@@ -58,9 +58,12 @@ final class ChangeCodec implements Codec<ClusterChange> {
           new ClusterChange.ManifestRecorded(
               in.server(), in.place(), in.list(StateDecoder::number));
 
-      case 40 ->
+      case 40, 160 ->
           new ClusterChange.TableAdded(
-              in.text(), in.list(StateDecoder::family), in.list(StateDecoder::key));
+              in.text(),
+              in.list(StateDecoder::family),
+              in.list(StateDecoder::key),
+              in.granularity(tag == 160));
       case 41 -> new ClusterChange.TablePublished(in.table());
       case 42 ->
           new ClusterChange.TableAltered(
@@ -134,11 +137,12 @@ final class ChangeCodec implements Codec<ClusterChange> {
 
   private static void write(ClusterChange.OfTable change, StateEncoder out) {
     switch (change) {
-      case ClusterChange.TableAdded(var name, var families, var keys) ->
-          out.number(40)
+      case ClusterChange.TableAdded(var name, var families, var keys, var granularity) ->
+          out.number(160)
               .text(name)
               .list(families, StateEncoder::family)
-              .list(keys, StateEncoder::key);
+              .list(keys, StateEncoder::key)
+              .granularity(granularity);
       case ClusterChange.TablePublished(var table) -> out.number(41).table(table);
       case ClusterChange.TableAltered(var table, var set, var dropped) ->
           out.number(42)

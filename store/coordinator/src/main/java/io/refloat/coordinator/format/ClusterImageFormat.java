@@ -29,9 +29,12 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 10;
+  private static final int VERSION = 11;
 
-  /** The version before. It has no files that are given up. */
+  /** The version before. Its tables have no granularity. */
+  private static final int WITHOUT_GRANULARITY = 10;
+
+  /** The one before that. It has no files that are given up. */
   private static final int WITHOUT_GIVEN_UP = 9;
 
   /** The one before that. Its dead logs have no holes. */
@@ -51,10 +54,7 @@ final class ClusterImageFormat {
 
   static void write(StateEncoder out, ClusterImage image) {
     IdCounters last = image.counters();
-    // So that an earlier release can still take over, except while a file is being given up.
-    boolean givenUp = image.shards().stream().anyMatch(it -> it.contents().hasGivenUpFiles());
-    long version = givenUp ? VERSION : WITHOUT_GIVEN_UP;
-    out.number(version)
+    out.number(VERSION)
         .number(last.table())
         .number(last.shard())
         .number(last.epoch())
@@ -63,7 +63,7 @@ final class ClusterImageFormat {
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
         .list(image.tables(), ClusterImageFormat::writeTable)
-        .list(image.shardsByKey(), (_, shard) -> writeShard(out, shard, version))
+        .list(image.shardsByKey(), ClusterImageFormat::writeShard)
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
             (_, file) -> out.text(file.getKey()).number(file.getValue()))
@@ -85,7 +85,7 @@ final class ClusterImageFormat {
         in.time(),
         in.list(ClusterImageFormat::readServer),
         in.list(ClusterImageFormat::readRecovery),
-        in.list(ClusterImageFormat::readTable),
+        in.list(_ -> readTable(in, version)),
         in.list(_ -> readShard(in, version)),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
@@ -181,30 +181,34 @@ final class ClusterImageFormat {
         .number(schema.version())
         .list(schema.families(), StateEncoder::family)
         .number(schema.lastFamilyId())
+        .granularity(schema.granularity())
         .number(table.spreadVersion())
         .choice(table.stage(), TABLE_STAGES)
         .number(table.mapVersion())
         .number(table.firstShards());
   }
 
-  private static TableState.Head readTable(StateDecoder in) {
+  private static TableState.Head readTable(StateDecoder in, long version) {
     var schema =
         new TableDescriptor(
-            in.table(), in.text(), in.number(), in.list(StateDecoder::family), in.integer());
+            in.table(),
+            in.text(),
+            in.number(),
+            in.list(StateDecoder::family),
+            in.integer(),
+            in.granularity(version > WITHOUT_GRANULARITY));
     return new TableState.Head(
         schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
   }
 
-  private static void writeShard(StateEncoder out, ShardState shard, long version) {
+  private static void writeShard(StateEncoder out, ShardState shard) {
     out.shardId(shard.id()).table(shard.table()).range(shard.range());
     out.list(
         shard.contents().files(),
         (_, file) -> {
           writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
           out.locator(file.locator());
-          if (version > WITHOUT_GIVEN_UP) {
-            out.flag(file.givenUp());
-          }
+          out.flag(file.givenUp());
         });
     out.list(
         shard.contents().bequests(),

@@ -81,11 +81,12 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
 
   private static void write(Operation operation, StateEncoder out) {
     switch (operation) {
-      case CreateTable(var table, var families, var keys) ->
-          out.number(2)
+      case CreateTable(var table, var families, var keys, var granularity) ->
+          out.number(120)
               .text(table)
               .list(families, StateEncoder::family)
-              .list(keys, StateEncoder::key);
+              .list(keys, StateEncoder::key)
+              .granularity(granularity);
       case AlterTable(var table, var changes, var dropped) ->
           out.number(9)
               .text(table)
@@ -108,8 +109,12 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
     int tag = in.integer();
     return switch (tag) {
       case 1 -> new RecoverServer(in.server(), in.text());
-      case 2 ->
-          new CreateTable(in.text(), in.list(StateDecoder::family), in.list(StateDecoder::key));
+      case 2, 120 ->
+          new CreateTable(
+              in.text(),
+              in.list(StateDecoder::family),
+              in.list(StateDecoder::key),
+              in.granularity(tag == 120));
       case 4 -> new DropTable(in.text());
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());

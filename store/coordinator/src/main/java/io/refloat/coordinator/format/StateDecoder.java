@@ -14,6 +14,7 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.io.IOException;
@@ -120,6 +121,11 @@ final class StateDecoder {
 
   Automation automation() {
     return choice(StateEncoder.AUTOMATIONS);
+  }
+
+  /** A table that was stored without one has microseconds. */
+  Granularity granularity(boolean isStored) {
+    return isStored ? choice(StateEncoder.GRANULARITIES) : Granularity.MICROS;
   }
 
   Duration millis() {

@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 final class StateEncoder {
   static final List<Automation> AUTOMATIONS =
       List.of(Automation.BALANCE, Automation.SPLIT, Automation.MERGE);
+  static final List<Granularity> GRANULARITIES = List.of(Granularity.MICROS, Granularity.MILLIS);
 
   private static final int RECORD_BUFFER_BYTES = 64;
   private static final int STREAM_BUFFER_BYTES = 64 << 10;
@@ -94,6 +96,10 @@ final class StateEncoder {
 
   StateEncoder automation(Automation automation) {
     return choice(automation, AUTOMATIONS);
+  }
+
+  StateEncoder granularity(Granularity granularity) {
+    return choice(granularity, GRANULARITIES);
   }
 
   StateEncoder millis(Duration duration) {

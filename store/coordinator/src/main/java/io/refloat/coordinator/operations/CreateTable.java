@@ -8,17 +8,23 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
+import io.refloat.protocol.table.Granularity;
 import java.util.List;
 import java.util.Optional;
 
 /** Creates a table, which clients see only once all of its shards serve. */
-public record CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys)
+public record CreateTable(
+    String table, List<FamilyDescriptor> families, List<RowKey> splitKeys, Granularity granularity)
     implements Operation {
   /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
   private static final long MAX_SHARDS_PER_SERVER = 10_000;
 
   /** A shard counts once more for each such length of its key, which several nodes hold. */
   private static final int KEY_BYTES_PER_SHARD = 512;
+
+  public CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys) {
+    this(table, families, splitKeys, Granularity.MICROS);
+  }
 
   @Override
   public Plan<ClusterState, ClusterChange, Effect> plan() {
@@ -34,7 +40,9 @@ public record CreateTable(String table, List<FamilyDescriptor> families, List<Ro
     return tooLarge(step.state())
         .map(why -> step.fail(why.message()))
         .orElseGet(
-            () -> step.change(new ClusterChange.TableAdded(table, families, splitKeys)).done());
+            () ->
+                step.change(new ClusterChange.TableAdded(table, families, splitKeys, granularity))
+                    .done());
   }
 
   private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {

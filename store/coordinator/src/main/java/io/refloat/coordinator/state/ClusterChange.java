@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.time.Duration;
@@ -75,7 +76,8 @@ public sealed interface ClusterChange {
   record RecoveryEnded(IncarnationId server, long micros) implements OfServer {}
 
   /** Adds a table that clients cannot see yet, with shards that are to be opened. */
-  record TableAdded(String name, List<FamilyDescriptor> families, List<RowKey> splitKeys)
+  record TableAdded(
+      String name, List<FamilyDescriptor> families, List<RowKey> splitKeys, Granularity granularity)
       implements OfTable {}
 
   record TablePublished(TableId table) implements OfTable {}

@@ -27,7 +27,8 @@ record TableChanges(ClusterState state) {
 
   private TableState add(TableAdded added) {
     TableDescriptor schema =
-        TableDescriptor.first(state.nextTableId(), added.name(), added.families());
+        TableDescriptor.first(
+            state.nextTableId(), added.name(), added.families(), added.granularity());
     int shards = added.splitKeys().size() + 1;
     var table =
         new TableState(

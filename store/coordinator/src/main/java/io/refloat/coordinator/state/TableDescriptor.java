@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.protocol.table.Granularity;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -11,13 +12,20 @@ import java.util.List;
  * @param lastFamilyId the highest that the table has ever used
  */
 public record TableDescriptor(
-    TableId table, String name, long version, List<FamilyDescriptor> families, int lastFamilyId) {
+    TableId table,
+    String name,
+    long version,
+    List<FamilyDescriptor> families,
+    int lastFamilyId,
+    Granularity granularity) {
   public TableDescriptor {
     families = List.copyOf(families);
   }
 
-  static TableDescriptor first(TableId table, String name, List<FamilyDescriptor> families) {
-    return new TableDescriptor(table, name, 0, List.of(), 0).altered(families, List.of());
+  static TableDescriptor first(
+      TableId table, String name, List<FamilyDescriptor> families, Granularity granularity) {
+    return new TableDescriptor(table, name, 0, List.of(), 0, granularity)
+        .altered(families, List.of());
   }
 
   public boolean hasFamily(String family) {
@@ -41,7 +49,8 @@ public record TableDescriptor(
       FamilyDescriptor old = byName.get(family.name());
       byName.put(family.name(), old == null ? family.withId(++lastId) : old.withLimitsOf(family));
     }
-    return new TableDescriptor(table, name, version + 1, List.copyOf(byName.values()), lastId);
+    return new TableDescriptor(
+        table, name, version + 1, List.copyOf(byName.values()), lastId, granularity);
   }
 
   /**
@@ -54,6 +63,6 @@ public record TableDescriptor(
     }
     List<FamilyDescriptor> ended =
         families.stream().map(it -> it.withLimitsEndedAt(moment)).toList();
-    return new TableDescriptor(table, name, version + 1, ended, lastFamilyId);
+    return new TableDescriptor(table, name, version + 1, ended, lastFamilyId, granularity);
   }
 }

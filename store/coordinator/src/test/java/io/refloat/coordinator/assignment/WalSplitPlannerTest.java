@@ -14,6 +14,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.Splitter;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.List;
@@ -81,7 +82,7 @@ class WalSplitPlannerTest {
         IntStream.range(1, racks * perRack)
             .mapToObj(i -> new RowKey(new byte[] {(byte) (i >> 8), (byte) i}))
             .toList();
-    apply(new ClusterChange.TableAdded("t", List.of(), keys));
+    apply(new ClusterChange.TableAdded("t", List.of(), keys, Granularity.MICROS));
     for (int i = 1; i <= racks * perRack; i++) {
       var server = new IncarnationId(i);
       String rack = "r" + (i - 1) / perRack;

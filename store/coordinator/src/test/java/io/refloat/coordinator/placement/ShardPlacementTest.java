@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,7 +32,7 @@ class ShardPlacementTest {
       apply(new ClusterChange.ServerJoined("s" + i, "r" + (i - 1) / 2, address, i, Duration.ZERO));
     }
     var keys = IntStream.range(1, 8).mapToObj(i -> new RowKey(new byte[] {(byte) i})).toList();
-    apply(new ClusterChange.TableAdded("t", List.of(), keys));
+    apply(new ClusterChange.TableAdded("t", List.of(), keys, Granularity.MICROS));
   }
 
   @Test

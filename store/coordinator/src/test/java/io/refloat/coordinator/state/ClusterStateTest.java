@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -26,7 +27,8 @@ class ClusterStateTest {
     apply(new ClusterChange.ServerJoined("s", "r", new Address("s", 1), 1, Duration.ofSeconds(1)));
     apply(new ClusterChange.ServerReady(SERVER));
     apply(
-        new ClusterChange.TableAdded("t", List.of(FamilyDescriptor.wanted("f", 1, 0)), List.of()));
+        new ClusterChange.TableAdded(
+            "t", List.of(FamilyDescriptor.wanted("f", 1, 0)), List.of(), Granularity.MICROS));
     apply(new ClusterChange.ShardsAssigned(SERVER, List.of(FIRST)));
     apply(new ClusterChange.ShardsAdvanced(Advance.OPENED, List.of(FIRST)));
     apply(new ClusterChange.FilesChanged(FIRST, List.of(FILE), List.of(), 1, false));

@@ -9,6 +9,7 @@ import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.FormerLimitsOrBuilder;
+import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRangeOrBuilder;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.recovery.FencedWal;
@@ -57,7 +58,8 @@ public final class ControlWire {
   static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     return new Schema(
         table.getId(),
-        table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList());
+        table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList(),
+        table.getGranularity() == Granularity.MILLIS);
   }
 
   static CommandResult encode(CompletableFuture<CommandOutcome> result) {

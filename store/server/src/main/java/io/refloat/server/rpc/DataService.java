@@ -103,7 +103,11 @@ public final class DataService {
       reply = completedFuture(WriteHandler.refuse(request, RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? writeTickets : null;
-      reply = admit(request, desk, desk.writes().of(request), tickets);
+      var changes = desk.writes().of(request);
+      reply =
+          changes == null
+              ? completedFuture(desk.writes().refuseAsHeldUp(request))
+              : admit(request, desk, changes, tickets);
     }
     reply.thenAccept(tally::count);
     return reply;

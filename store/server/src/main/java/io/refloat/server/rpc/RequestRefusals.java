@@ -33,6 +33,9 @@ final class RequestRefusals {
           "the request needs the cluster's time, which could not be confirmed or recorded",
           50);
 
+  static final Refusal HELD_UP =
+      of(Reason.OVERLOADED, "it may have been on its way until after its deadline", 0);
+
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);
@@ -54,6 +57,8 @@ final class RequestRefusals {
   static @Nullable Refusal forFailure(RuntimeException failure, ReadScope scope) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
+      case InvalidRequestException.NoSuchFamilyException _ ->
+          invalid(message).toBuilder().setNoSuchFamily(true).build();
       case InvalidRequestException _ -> invalid(message);
       case StorageException _, CorruptDataException _ -> failed(message);
       case MemoryMeter.LateException _ -> TOO_LATE;

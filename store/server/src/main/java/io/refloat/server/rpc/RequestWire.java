@@ -53,7 +53,8 @@ final class RequestWire {
             request.getFinishedBelow()),
         row(change.getRow()),
         change.hasCondition() ? condition(change.getCondition()) : null,
-        mutations(change));
+        mutations(change),
+        change.getKeepsFutureTimestamps());
   }
 
   static byte[] row(ByteString row) {
@@ -68,6 +69,7 @@ final class RequestWire {
       throw new InvalidRequestException("a range of timestamps must not be negative");
     }
     selection.getFamiliesList().forEach(RequestWire::family);
+    selection.getRequiredFamiliesList().forEach(RequestWire::family);
     return new Selection(
         selection.getFamiliesList(),
         selection.getColumnsList().stream().map(RequestWire::column).toList(),
@@ -75,7 +77,8 @@ final class RequestWire {
         selection.getFromMicros(),
         selection.getUntilMicros(),
         saturated(selection.getMaxColumns()),
-        selection.getTellPicked());
+        selection.getTellPicked(),
+        selection.getRequiredFamiliesList());
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {
@@ -155,19 +158,19 @@ final class RequestWire {
 
   private static Mutation anyPut(Put message) {
     Mutation.Put put = put(message);
-    if (message.getPicked()) {
-      if (!message.hasTimestampMicros() || message.getInPlace()) {
-        throw new InvalidRequestException("a picked put needs a timestamp, and cannot be in place");
-      }
-      return new Mutation.PutPicked(put.column(), put.value(), message.getTimestampMicros());
+    if (!message.hasTimestampMicros() && message.getTimestampUse() != Put.TimestampUse.EXACT) {
+      throw new InvalidRequestException("this kind of put needs a timestamp");
     }
-    if (!message.getInPlace()) {
-      return put;
-    }
-    if (!message.hasTimestampMicros()) {
-      throw new InvalidRequestException("a put in place needs a timestamp");
-    }
-    return new Mutation.PutInPlace(put.column(), put.value(), message.getTimestampMicros());
+    long micros = message.getTimestampMicros();
+    return switch (message.getTimestampUse()) {
+      case EXACT -> put;
+      case IN_PLACE -> new Mutation.PutInPlace(put.column(), put.value(), micros);
+      case IN_PLACE_OF_ANY -> new Mutation.PutInPlace(put.column(), put.value(), micros, true);
+      case PICKED -> new Mutation.PutPicked(put.column(), put.value(), micros);
+      case ROUNDED -> new Mutation.PutRounded(put.column(), put.value(), micros);
+      case UNRECOGNIZED ->
+          throw new InvalidRequestException("a put is of no kind that this server knows");
+    };
   }
 
   private static Mutation putNewest(Put message) {

@@ -34,17 +34,29 @@ public final class WriteHandler {
   private final HostingContext host;
   private final MaintenanceScheduler upkeep;
   private final ReadLease lease;
+  private final TransitTime transit;
 
   public WriteHandler(
-      HostedShards shards, HostingContext host, MaintenanceScheduler upkeep, ReadLease lease) {
+      HostedShards shards,
+      HostingContext host,
+      MaintenanceScheduler upkeep,
+      ReadLease lease,
+      long incarnation) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
     this.lease = lease;
+    this.transit = new TransitTime(incarnation, host.lifetime().environment());
   }
 
-  RowOperations<Outcome, WriteReply> of(WriteRequest request) {
-    return new ChangeBatch(request);
+  /** Null for a request that may have been on its way for too long. */
+  @Nullable RowOperations<Outcome, WriteReply> of(WriteRequest request) {
+    WriteRequest timely = transit.takenOff(request);
+    return timely == null ? null : new ChangeBatch(timely);
+  }
+
+  WriteReply refuseAsHeldUp(WriteRequest request) {
+    return refuse(request, RequestRefusals.HELD_UP).toBuilder().setNow(transit.now()).build();
   }
 
   static WriteReply refuse(WriteRequest request, Refusal refusal) {
@@ -193,7 +205,11 @@ public final class WriteHandler {
 
     @Override
     public WriteReply reply(List<Outcome> answers, Progress progress) {
-      return WriteReply.newBuilder()
+      var reply = WriteReply.newBuilder();
+      if (request.hasSentAt()) {
+        reply.setNow(transit.now());
+      }
+      return reply
           .addAllOutcomes(answers)
           .setNextAppendMicros(nextAppendMicros())
           .setProgress(progress)

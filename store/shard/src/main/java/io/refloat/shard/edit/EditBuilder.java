@@ -39,8 +39,8 @@ public final class EditBuilder {
   /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
   private final NavigableSet<NewCell> pickedBefore = new TreeSet<>(NewCell.ORDER);
 
-  /** Those, and the change's own, as the mutations so far have left them. */
-  private final NavigableSet<NewCell> picked = new TreeSet<>(NewCell.ORDER);
+  /** The versions that a put in place may replace, as the mutations so far have left them. */
+  private final NavigableSet<NewCell> replaceable = new TreeSet<>(NewCell.ORDER);
 
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
@@ -60,8 +60,9 @@ public final class EditBuilder {
    *
    * @param newest the newest version of each of {@link #columnsRead} that has one
    * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
-   * @param pickedVersions that a server stamped, in the milliseconds of the puts in place
-   * @param pickedTimestamp for the puts that have none
+   * @param pickedVersions that the puts in place may replace
+   * @param pickedTimestamp for the puts that have none, once it is rounded to the table's
+   *     granularity
    */
   public EditBuilder(
       Change change,
@@ -74,14 +75,17 @@ public final class EditBuilder {
     this.change = change;
     this.schema = schema;
     this.now = now;
-    this.pickedTimestamp = pickedTimestamp;
+    this.pickedTimestamp = schema.roundedDown(pickedTimestamp);
     for (ResultCell cell : newest) {
       stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
     }
     for (ResultCell cell : pickedVersions) {
-      pickedBefore.add(version(cell.column(), cell.timestampMicros(), true, cell.value()));
+      NewCell version = version(cell.column(), cell.timestampMicros(), cell.picked(), cell.value());
+      replaceable.add(version);
+      if (cell.picked()) {
+        pickedBefore.add(version);
+      }
     }
-    picked.addAll(pickedBefore);
     outcome = decide(selected);
     if (!(outcome instanceof Outcome.Applied)) {
       cells.clear();
@@ -127,6 +131,8 @@ public final class EditBuilder {
         case Mutation.PutInPlace put -> putInPlace(put);
         case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
             replace(version(column, timestamp, true, value));
+        case Mutation.PutRounded(Column column, byte[] value, long timestamp) ->
+            replace(version(column, schema.roundedDown(timestamp), false, value));
         case Mutation.Increment increment -> allCounters &= increment(increment);
         case Mutation.PutNewest(Column column, byte[] value) ->
             replace(version(column, timestampAbove(newest(column)), true, value));
@@ -165,12 +171,14 @@ public final class EditBuilder {
   private void putInPlace(Mutation.PutInPlace put) {
     NewCell exact = version(put.column(), put.timestampMicros(), false, put.value());
     long highest = exact.timestamp() == put.firstOfMilli() ? put.lastOfMilli() : exact.timestamp();
-    NewCell old = picked.ceiling(version(put.column(), highest, true, put.value()));
-    if (old != null && NewCell.ORDER.compare(old, exact) <= 0) {
-      replace(version(put.column(), old.timestamp(), true, put.value()));
-    } else {
-      replace(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
+    NewCell top = version(put.column(), schema.roundedDown(highest), true, put.value());
+    for (NewCell old : replaceable.subSet(top, true, exact, true)) {
+      if (old.picked() || put.ofAny()) {
+        replace(version(put.column(), old.timestamp(), old.picked(), put.value()));
+        return;
+      }
     }
+    replace(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
   }
 
   /** Returns false if the column holds something other than a counter. */
@@ -191,13 +199,17 @@ public final class EditBuilder {
 
   /** A client may have chosen a timestamp in the future. */
   private long timestampAbove(@Nullable NewCell newest) {
-    return newest == null || newest.timestamp() <= pickedTimestamp
-        ? pickedTimestamp
+    if (newest == null || newest.timestamp() <= pickedTimestamp) {
+      return pickedTimestamp;
+    }
+    // Steps of a whole millisecond would carry a busy counter ever further into the future.
+    return change.keepsFutureTimestamps() || schema.hasWholeMillis()
+        ? newest.timestamp()
         : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
   }
 
   private void delete(NewCell tombstone) {
-    for (NavigableSet<NewCell> set : List.of(cells, stored, picked)) {
+    for (NavigableSet<NewCell> set : List.of(cells, stored, replaceable)) {
       Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
       while (following.hasNext() && tombstone.covers(following.next())) {
         following.remove();
@@ -209,11 +221,8 @@ public final class EditBuilder {
   private void replace(NewCell cell) {
     cells.remove(cell);
     cells.add(cell);
-    if (cell.picked()) {
-      picked.add(cell);
-    } else {
-      picked.remove(cell);
-    }
+    replaceable.remove(cell);
+    replaceable.add(cell);
   }
 
   /** The column's newest version, as the mutations so far have left it. */
@@ -234,6 +243,11 @@ public final class EditBuilder {
   private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {
     if (timestamp < 0) {
       throw new InvalidRequestException("a timestamp cannot be negative");
+    }
+    if (schema.roundedDown(timestamp) != timestamp) {
+      throw new InvalidRequestException(
+          "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000, not "
+              + timestamp);
     }
     FamilySpec family = schema.named(column.family());
     return new NewCell(

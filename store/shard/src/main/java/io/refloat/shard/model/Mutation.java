@@ -11,8 +11,15 @@ public sealed interface Mutation {
    * A put for callers who may know timestamps only to the millisecond. At a whole one, it replaces
    * the newest version in that millisecond whose timestamp a server picked, if there is any. What
    * replaces such a version counts as one too.
+   *
+   * @param ofAny it also replaces a version whose timestamp a client chose
    */
-  record PutInPlace(Column column, byte[] value, long timestampMicros) implements Mutation {
+  record PutInPlace(Column column, byte[] value, long timestampMicros, boolean ofAny)
+      implements Mutation {
+    public PutInPlace(Column column, byte[] value, long timestampMicros) {
+      this(column, value, timestampMicros, false);
+    }
+
     public long firstOfMilli() {
       return timestampMicros - timestampMicros % 1_000;
     }
@@ -24,6 +31,9 @@ public sealed interface Mutation {
 
   /** Sets a version that is copied from elsewhere, where a server picked its timestamp. */
   record PutPicked(Column column, byte[] value, long timestampMicros) implements Mutation {}
+
+  /** A put whose timestamp is rounded down to the table's granularity, and so never refused. */
+  record PutRounded(Column column, byte[] value, long timestampMicros) implements Mutation {}
 
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   record Increment(Column column, long amount) implements Mutation {}

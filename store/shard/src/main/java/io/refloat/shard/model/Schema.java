@@ -16,8 +16,14 @@ public final class Schema {
 
   private final long table;
   private final boolean limitsAge;
+  private final boolean wholeMillis;
 
   public Schema(long table, List<FamilySpec> families) {
+    this(table, families, false);
+  }
+
+  public Schema(long table, List<FamilySpec> families, boolean wholeMillis) {
+    this.wholeMillis = wholeMillis;
     this.table = table;
     for (FamilySpec family : families) {
       byId.put(family.id(), family);
@@ -35,6 +41,16 @@ public final class Schema {
   /** Whether what its shards return depends on the time. */
   public boolean limitsAge() {
     return limitsAge;
+  }
+
+  /** Whether the table's granularity is the millisecond, and not the microsecond. */
+  public boolean hasWholeMillis() {
+    return wholeMillis;
+  }
+
+  /** The highest timestamp that the table can hold and that is not above {@code micros}. */
+  public long roundedDown(long micros) {
+    return wholeMillis ? micros - Math.floorMod(micros, 1_000) : micros;
   }
 
   /** Every family, in order of id. */
@@ -55,7 +71,7 @@ public final class Schema {
   public FamilySpec named(String name) {
     FamilySpec family = byName.get(name);
     if (family == null) {
-      throw new InvalidRequestException("the table has no family '" + name + "'");
+      throw new InvalidRequestException.NoSuchFamilyException(name);
     }
     return family;
   }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param untilMicros timestamps up to but not including this one; 0 is unbounded
  * @param maxColumns of each row; 0 is unbounded
  * @param tellPicked asks for {@link ResultCell#picked}
+ * @param requiredFamilies which the table must have, though they are not read
  */
 public record Selection(
     List<String> families,
@@ -19,7 +20,8 @@ public record Selection(
     long fromMicros,
     long untilMicros,
     int maxColumns,
-    boolean tellPicked) {
+    boolean tellPicked,
+    List<String> requiredFamilies) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
@@ -30,11 +32,12 @@ public record Selection(
       long fromMicros,
       long untilMicros,
       int maxColumns) {
-    this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false);
+    this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false, List.of());
   }
 
   /** The same without its limit on columns. */
   public Selection withAllColumns() {
-    return new Selection(families, columns, maxVersions, fromMicros, untilMicros, 0, tellPicked);
+    return new Selection(
+        families, columns, maxVersions, fromMicros, untilMicros, 0, tellPicked, requiredFamilies);
   }
 }

@@ -46,18 +46,23 @@ public final class PickedVersions {
   private final Schema schema;
   private boolean underFormerLimits;
 
+  /** Whether versions that clients stamped are wanted too. */
+  private boolean ofAny;
+
   public PickedVersions(Change change, Schema schema) {
     this.schema = schema;
     for (Mutation mutation : change.mutations()) {
       if (mutation instanceof Mutation.PutInPlace put && put.timestampMicros() >= 0) {
         int family = schema.named(put.column().family()).id();
         wanted.add(new Wanted(family, put.column(), put.firstOfMilli(), put.lastOfMilli()));
+        ofAny |= put.ofAny();
       }
     }
   }
 
+  /** A table of whole milliseconds has at most one version in each, which a plain put replaces. */
   public boolean needsRead() {
-    return !wanted.isEmpty();
+    return !wanted.isEmpty() && !schema.hasWholeMillis();
   }
 
   /** The cells have no values. */
@@ -139,7 +144,7 @@ public final class PickedVersions {
       List<FormerLimits> former = familyOf(milli).former();
       StoredCell cell = seek(column.beforeVersion(milli.last));
       while (cell != null && cell.compareTo(end) < 0) {
-        if (cell.isPicked() && !cell.sequence().isBefore(deleted)) {
+        if ((ofAny || cell.isPicked()) && !cell.sequence().isBefore(deleted)) {
           underFormerLimits |=
               !former.isEmpty() && cell.limitsVersion() <= former.getLast().version();
           add(milli, cell);
@@ -153,7 +158,7 @@ public final class PickedVersions {
       while ((cell = current()) != null && cell.compareTo(end) < 0 && !filter.isExhausted()) {
         if (!cell.sequence().isBefore(deleted)
             && filter.isVisible(cell)
-            && cell.isPicked()
+            && (ofAny || cell.isPicked())
             && cell.timestamp() <= milli.last) {
           add(milli, cell);
         }
@@ -167,7 +172,7 @@ public final class PickedVersions {
 
     private void add(Wanted milli, StoredCell cell) {
       scope.chargeResult(HEAP_PER_VERSION);
-      found.add(new ResultCell(milli.column, cell.timestamp(), NO_VALUE));
+      found.add(new ResultCell(milli.column, cell.timestamp(), NO_VALUE, cell.isPicked()));
     }
 
     private @Nullable StoredCell seek(StoredCell key) {

@@ -38,6 +38,7 @@ public final class ReadPlan {
     this.selection = selection;
     this.schema = schema;
     this.now = now;
+    selection.requiredFamilies().forEach(schema::named);
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
     }

@@ -13,11 +13,13 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.TableInfo;
+import io.refloat.protocol.table.Granularity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,10 +64,17 @@ public final class TableCommand {
         description = "Instead, the first key of each shard but the first, one to a line.")
     private @Nullable Path splits;
 
+    @Option(
+        names = "--millis",
+        description =
+            "Keep timestamps in whole milliseconds, as a table made through a gateway does. By default they have microseconds.")
+    private boolean wholeMillis;
+
     @Override
     OperationRequest request(String table, Admin admin) throws IOException {
       List<Family> parsed = families.stream().map(FamilyText::parse).toList();
-      return OperationRequest.createTable(table, parsed, splitKeys());
+      return OperationRequest.createTable(
+          table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS);
     }
 
     private List<ByteString> splitKeys() throws IOException {
@@ -85,7 +94,8 @@ public final class TableCommand {
 
   @Command(name = "list", description = "List the tables.", footer = "refloat table list")
   static final class ListAll extends ClientCommand {
-    private record Listed(String name, List<ListedFamily> families, int shards) {}
+    private record Listed(
+        String name, List<ListedFamily> families, int shards, String granularity) {}
 
     private record ListedFamily(String name, int maxVersions, @Nullable Double maxAgeS) {}
 
@@ -97,7 +107,10 @@ public final class TableCommand {
         List<Family> families = table.families();
         listed.add(
             new Listed(
-                table.name(), families.stream().map(ListAll::listed).toList(), table.shards()));
+                table.name(),
+                families.stream().map(ListAll::listed).toList(),
+                table.shards(),
+                table.granularity().name().toLowerCase(Locale.ROOT)));
         text.row(
             table.name(),
             table.shards(),

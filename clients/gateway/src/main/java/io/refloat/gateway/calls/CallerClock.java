@@ -1,0 +1,78 @@
+package io.refloat.gateway.calls;
+
+import io.grpc.Attributes;
+import io.grpc.ServerTransportFilter;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The clock at the other end of one connection, by which attempts say when they began. Arrival less
+ * beginning is the clocks' offset plus a delay, so the least such difference is taken for the
+ * offset. It rises only on proof that a call was quick. See
+ * journal/bug-abandoned-attempt-lands-after-its-retry.md.
+ */
+final class CallerClock {
+  static final Attributes.Key<CallerClock> OF_CONNECTION = Attributes.Key.create("caller-clock");
+
+  private final Environment environment;
+  private final long connectedNanos;
+
+  // Guarded by this. The offset is from the caller's clock to our monotonic one.
+  private long offsetMicros;
+  private OptionalLong lateSinceNanos = OptionalLong.empty();
+
+  private CallerClock(Environment environment) {
+    this.environment = environment;
+    connectedNanos = environment.nanos();
+    offsetMicros = micros(connectedNanos) - environment.wallMicros();
+  }
+
+  /** Gives each connection its own. */
+  static ServerTransportFilter forEachConnection(Environment environment) {
+    return new ServerTransportFilter() {
+      @Override
+      public Attributes transportReady(Attributes given) {
+        return given.toBuilder().set(OF_CONNECTION, new CallerClock(environment)).build();
+      }
+    };
+  }
+
+  /**
+   * For how long an attempt was on its way.
+   *
+   * @param sentAfterNanos a moment before which it cannot have been sent, if one is known
+   */
+  synchronized Duration delayOf(long beganMicros, long arrivedNanos, OptionalLong sentAfterNanos) {
+    long longest = arrivedNanos - connectedNanos;
+    longest = Math.min(longest, arrivedNanos - sentAfterNanos.orElse(connectedNanos));
+    long difference = micros(arrivedNanos) - beganMicros;
+    offsetMicros = Math.clamp(offsetMicros, difference - micros(Math.max(longest, 0)), difference);
+    return Duration.of(difference - offsetMicros, ChronoUnit.MICROS);
+  }
+
+  synchronized void noteOnTime() {
+    lateSinceNanos = OptionalLong.empty();
+  }
+
+  /**
+   * For a caller that can give no proof. Calls that were held up arrive together, so if all have
+   * seemed late for long, its clock has been set back.
+   */
+  synchronized void noteLateWithoutProof(Duration delay) {
+    if (lateSinceNanos.isEmpty()) {
+      lateSinceNanos = OptionalLong.of(environment.nanos());
+    } else if (environment.since(lateSinceNanos.getAsLong()).compareTo(Timeouts.DEFAULT.call())
+        > 0) {
+      offsetMicros += TimeUnit.MICROSECONDS.convert(delay);
+      lateSinceNanos = OptionalLong.empty();
+    }
+  }
+
+  private static long micros(long nanos) {
+    return TimeUnit.NANOSECONDS.toMicros(nanos);
+  }
+}

@@ -1,0 +1,98 @@
+package io.refloat.gateway.calls;
+
+import com.google.bigtable.v2.FeatureFlags;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Any;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import com.google.rpc.RetryInfo;
+import com.google.rpc.Status;
+import io.grpc.Attributes;
+import io.grpc.Metadata;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.StatusProto;
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/**
+ * Finds how much of its timeout an attempt has spent on its way here. One that seems to have spent
+ * most of it may only have a clock that is behind. It is asked to come again at once with a cookie,
+ * which proves that the next attempt is no older than this answer.
+ */
+final class LateAttempts {
+  private static final Metadata.Key<String> BEGAN = key("bigtable-client-attempt-epoch-usec");
+  private static final Metadata.Key<String> FEATURES = key("bigtable-features");
+
+  /** Far beyond any clock, and far from overflowing. */
+  private static final long LATEST_MICROS = 1L << 61;
+
+  private static final String WHY =
+      "the gateway has not begun this one, because it was held up on its way or its caller's clock is behind";
+
+  private final Environment environment;
+
+  /** Clients return any trailer with this prefix. The rest tells this gateway's from others'. */
+  private final Metadata.Key<String> cookie;
+
+  LateAttempts(Environment environment) {
+    this.environment = environment;
+    cookie = key("x-goog-cbt-cookie-" + Long.toHexString(environment.secureRandom().nextLong()));
+  }
+
+  /** What was left of the timeout on arrival. Throws the answer to an attempt that seems late. */
+  Duration timeLeft(Duration timeout, long arrivedNanos, Metadata headers, Attributes connection) {
+    long began = number(headers, BEGAN).orElse(-1);
+    if (began < 0 || began > LATEST_MICROS) {
+      return timeout;
+    }
+    CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
+    Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie));
+    if (delay.compareTo(timeout.dividedBy(2)) <= 0) {
+      clock.noteOnTime();
+      return timeout.minus(delay);
+    }
+    if (!returnsCookies(headers)) {
+      clock.noteLateWithoutProof(delay);
+    }
+    throw comeAgain();
+  }
+
+  /** With RetryInfo, clients also repeat what they otherwise never would, such as an increment. */
+  private StatusRuntimeException comeAgain() {
+    var retry = RetryInfo.newBuilder();
+    retry.getRetryDelayBuilder().setNanos(1_000_000);
+    var status =
+        Status.newBuilder()
+            .setCode(Code.UNAVAILABLE_VALUE)
+            .setMessage(WHY)
+            .addDetails(Any.pack(retry.build()));
+    var trailers = new Metadata();
+    trailers.put(cookie, Long.toString(environment.nanos()));
+    return StatusProto.toStatusRuntimeException(status.build(), trailers);
+  }
+
+  private static boolean returnsCookies(Metadata headers) {
+    try {
+      byte[] flags = Base64.getUrlDecoder().decode(text(headers, FEATURES));
+      return FeatureFlags.parseFrom(flags).getRoutingCookie();
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
+  private static OptionalLong number(Metadata headers, Metadata.Key<String> key) {
+    Long number = Longs.tryParse(text(headers, key));
+    return number == null ? OptionalLong.empty() : OptionalLong.of(number);
+  }
+
+  private static String text(Metadata headers, Metadata.Key<String> key) {
+    return Objects.requireNonNullElse(headers.get(key), "");
+  }
+
+  private static Metadata.Key<String> key(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+}

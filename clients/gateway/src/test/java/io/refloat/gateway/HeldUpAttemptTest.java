@@ -1,0 +1,129 @@
+package io.refloat.gateway;
+
+import static io.grpc.Metadata.ASCII_STRING_MARSHALLER;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.FeatureFlags;
+import io.grpc.Attributes;
+import io.grpc.Metadata;
+import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.simulation.Simulation;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attempts that say when they began, by a clock that may be wrong, and have 20 s. */
+class HeldUpAttemptTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_600, -3_600})
+  void whateverTheCallersClockSaysOnlyWhatWasHeldUpIsRefused(int secondsAhead) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.secondsAhead = secondsAhead;
+          caller.deliver("prompt", caller.beginAttempt());
+          simulation.driver().sleep(ofSeconds(600));
+
+          Metadata first = caller.beginAttempt();
+          Metadata second = caller.beginAttempt();
+          simulation.driver().sleep(ofSeconds(20));
+          caller.deliver("held up", first);
+          simulation.driver().sleep(ofSeconds(5));
+          caller.deliver("held up too", second);
+          caller.deliver("prompt again", caller.beginAttempt());
+
+          assertThat(caller.store.applied).containsExactly("prompt", "prompt again");
+        });
+  }
+
+  @Test
+  void theFirstAttemptOfAConnectionIsNotAppliedAfterItsDeadline() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          Metadata attempt = caller.beginAttempt();
+          simulation.driver().sleep(ofSeconds(20));
+
+          caller.deliver("held up", attempt);
+
+          assertThat(caller.store.applied).isEmpty();
+        });
+  }
+
+  @Test
+  void theStoreIsNotGivenTheTimeThatAnAttemptSpentOnItsWay() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          Metadata attempt = caller.beginAttempt();
+          simulation.driver().sleep(ofSeconds(8));
+
+          caller.deliver("slow", attempt);
+
+          assertThat(caller.store.timeoutsMillis.getFirst()).isBetween(11_000, 12_000);
+        });
+  }
+
+  /** One that returns them proves itself at once, as CallersClockTest shows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastingLatenessIsTakenForAClockThatWasSetBackOnlyIfTheCallerKnowsNoCookies(boolean cookies) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.knowsCookies = cookies;
+          simulation.driver().sleep(ofSeconds(600));
+          caller.secondsAhead = -60;
+
+          for (int i = 0; i < 3; i++) {
+            caller.deliver("try " + i, caller.beginAttempt());
+            simulation.driver().sleep(ofSeconds(4));
+          }
+
+          assertThat(caller.store.applied).hasSize(cookies ? 0 : 1);
+        });
+  }
+
+  /** A client with one connection. */
+  private static final class Caller {
+    final SimulatedGateways store;
+    private final CallDispatcher gateway;
+    private final Attributes connection;
+    long secondsAhead;
+    boolean knowsCookies = true;
+
+    Caller(Simulation simulation) {
+      store = new SimulatedGateways(simulation);
+      gateway = store.add("gateway", 16 << 20);
+      connection = HeldStream.connect(gateway, "client");
+    }
+
+    Metadata beginAttempt() {
+      long micros = store.nodeOf("gateway").wallMicros() + secondsAhead * 1_000_000;
+      byte[] features =
+          FeatureFlags.newBuilder().setRoutingCookie(knowsCookies).build().toByteArray();
+      var headers = new Metadata();
+      headers.put(key("grpc-timeout"), "20S");
+      headers.put(key("bigtable-client-attempt-epoch-usec"), Long.toString(micros));
+      headers.put(key("bigtable-features"), Base64.getUrlEncoder().encodeToString(features));
+      return headers;
+    }
+
+    void deliver(String value, Metadata headers) throws Exception {
+      SimulatedGateways.begin(gateway, SimulatedGateways.set(value), connection, headers)
+          .arrive()
+          .status
+          .get();
+    }
+
+    private static Metadata.Key<String> key(String name) {
+      return Metadata.Key.of(name, ASCII_STRING_MARSHALLER);
+    }
+  }
+}

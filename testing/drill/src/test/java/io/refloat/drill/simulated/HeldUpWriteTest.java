@@ -1,0 +1,45 @@
+package io.refloat.drill.simulated;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write for a caller with a deadline, as a gateway makes it, lies unread in a paused server. */
+class HeldUpWriteTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIsNotAppliedAfterItsDeadline(boolean serverWasHeardLately) {
+    PlainCluster.run(
+        cluster -> {
+          cluster
+              .client
+              .admin()
+              .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+          Table table = cluster.client.table("t");
+          var left = new CompletableFuture<Boolean>();
+          Table forCaller = table.abandoningWritesWhen(left, () -> Optional.of(ofMillis(500)));
+          forCaller.write(RowChange.of("r").put("f", "q", "kept"));
+          cluster.sleep(ofMillis(serverWasHeardLately ? 100 : 30_000));
+
+          List<String> servers = List.of("server-1", "server-2", "server-3");
+          servers.forEach(name -> cluster.node(name).pause());
+          var delete = forCaller.writeAsync(RowChange.of("r").deleteRow());
+          cluster.sleep(ofMillis(500));
+          left.complete(true);
+          servers.forEach(name -> cluster.node(name).resume());
+          cluster.sleep(ofMillis(2_000));
+
+          assertThat(table.get("r")).isPresent();
+          assertThat(delete).isCompletedExceptionally();
+        });
+  }
+}
