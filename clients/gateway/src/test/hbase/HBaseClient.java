@@ -84,6 +84,14 @@ void scans(Table table) throws Exception {
       "[a, b, c, x1, x2]",
       keys(table, new Scan().setColumnFamilyTimeRange(F, 0, Long.MAX_VALUE - 1)));
   expect(0, table.get(List.<Get>of()).length);
+  if (System.getProperty("agent").equals("test")) {
+    expect("[x2, x1, c, b, a]", keys(table, new Scan().setReversed(true)));
+    expect(
+        "[x1, c]",
+        keys(
+            table,
+            new Scan().setReversed(true).withStartRow(toBytes("x1")).withStopRow(toBytes("b"))));
+  }
   expect(
       "[b, c]",
       keys(table, new Scan().withStartRow(toBytes("a"), false).withStopRow(toBytes("x1"))));

@@ -5,9 +5,10 @@ import java.util.Arrays;
 
 /**
  * Which rows to read: those from {@code start} up to but not including {@code end}, as unsigned
- * bytes. An empty end is unbounded.
+ * bytes. An empty end is unbounded. If {@code reversed}, the same rows come from the highest down.
  */
-public record Scan(ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces) {
+public record Scan(
+    ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces, boolean reversed) {
   public Scan {
     if (maxRows < 1) {
       throw RefloatException.invalid("a scan's limit must be at least 1");
@@ -15,6 +16,10 @@ public record Scan(ByteString start, ByteString end, Cells cells, long maxRows, 
     if (!end.isEmpty() && ByteString.unsignedLexicographicalComparator().compare(start, end) > 0) {
       throw RefloatException.invalid("a scan's start cannot lie after its end");
     }
+  }
+
+  public Scan(ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces) {
+    this(start, end, cells, maxRows, pieces, false);
   }
 
   public static Scan all() {
@@ -47,11 +52,16 @@ public record Scan(ByteString start, ByteString end, Cells cells, long maxRows, 
   }
 
   public Scan select(Cells cells) {
-    return new Scan(start, end, cells, maxRows, pieces);
+    return new Scan(start, end, cells, maxRows, pieces, reversed);
   }
 
   public Scan limit(long maxRows) {
-    return new Scan(start, end, cells, maxRows, pieces);
+    return new Scan(start, end, cells, maxRows, pieces, reversed);
+  }
+
+  /** From the highest key down, so a limit keeps the last rows. A row's cells keep their order. */
+  public Scan inReverse() {
+    return new Scan(start, end, cells, maxRows, pieces, true);
   }
 
   /**
@@ -60,7 +70,7 @@ public record Scan(ByteString start, ByteString end, Cells cells, long maxRows, 
    * scan with {@code ROW_TOO_LARGE} if it has over 256 MB.
    */
   public Scan inPieces() {
-    return new Scan(start, end, cells, maxRows, true);
+    return new Scan(start, end, cells, maxRows, true, reversed);
   }
 
   static ByteString keyAfter(ByteString key) {

@@ -50,7 +50,7 @@ public final class Scanner implements Iterable<Row> {
   private final BooleanSupplier callerHasLeft;
   private final Queue<Row> fetched = new ArrayDeque<>();
 
-  /** The first key not yet looked at; null at the end. */
+  /** The start of what is left, or in a reversed scan its end; null at the end. */
   private @Nullable ByteString position;
 
   private @Nullable CutRow cut;
@@ -74,6 +74,7 @@ public final class Scanner implements Iterable<Row> {
 
   /** The row at the position has been fetched in part. */
   private static final class CutRow {
+    ByteString key = ByteString.EMPTY;
     RowPosition after = RowPosition.getDefaultInstance();
     int columns;
 
@@ -94,7 +95,10 @@ public final class Scanner implements Iterable<Row> {
     this.table = table;
     this.scan = scan;
     this.rowsLeft = scan.maxRows();
-    moveTo(scan.start());
+    position = scan.reversed() ? scan.end() : scan.start();
+    if (!scan.end().isEmpty() && scan.end().equals(scan.start())) {
+      position = null;
+    }
   }
 
   /**
@@ -114,7 +118,10 @@ public final class Scanner implements Iterable<Row> {
     return this;
   }
 
-  /** The first key that no page has looked at; empty at the end, or at the scan's limit. */
+  /**
+   * The start of what no page has looked at, or in a reversed scan its end; empty at the end, or at
+   * the scan's limit.
+   */
   public Optional<ByteString> position() {
     return Optional.ofNullable(position);
   }
@@ -210,8 +217,10 @@ public final class Scanner implements Iterable<Row> {
             .setAcceptsCutColumns(true)
             .setFollowsShortPage(lastPageWasShort)
             .setMaxRows((int) Math.min(rowsLeft, MAX_PAGE_ROWS));
-    if (cut != null) {
-      request.getRangeBuilder().setEnd(Scan.keyAfter(from));
+    if (cut == null && scan.reversed()) {
+      request.setReversed(true).getRangeBuilder().setStart(scan.start()).setEnd(from);
+    } else if (cut != null) {
+      request.getRangeBuilder().setStart(cut.key).setEnd(Scan.keyAfter(cut.key));
       request.setAfter(
           scan.pieces() ? cut.after.toBuilder().clearEpoch().clearCounter().build() : cut.after);
       if (maxColumns() > 0) {
@@ -223,8 +232,9 @@ public final class Scanner implements Iterable<Row> {
 
   private List<Row> advance(ByteString from, ScanReply reply) {
     lastPageWasShort = reply.getSerializedSize() < SHORT_PAGE_BYTES;
+    ByteString cutKey = cut == null ? from : cut.key;
     if (reply.getRowChanged()) {
-      beginRowAgain(from);
+      beginRowAgain(cutKey);
       return List.of();
     }
     var rows = new ArrayList<Row>();
@@ -236,15 +246,15 @@ public final class Scanner implements Iterable<Row> {
       return rows;
     }
     // A row that is cut has its replies to itself.
-    Row piece = rows.isEmpty() ? new Row(from, List.of()) : rows.get(0);
+    Row piece = rows.isEmpty() ? new Row(cutKey, List.of()) : rows.get(0);
     CutRow row = take(piece, reply);
-    position = piece.key();
+    position = scan.reversed() ? Scan.keyAfter(piece.key()) : piece.key();
     boolean last = !reply.hasCut() || (maxColumns() > 0 && row.columns >= maxColumns());
     if (last) {
       cut = null;
       failedTries = 0;
       rowsLeft--;
-      moveTo(Scan.keyAfter(piece.key()));
+      moveTo(scan.reversed() ? piece.key() : Scan.keyAfter(piece.key()));
     }
     if (scan.pieces()) {
       return rows;
@@ -256,6 +266,7 @@ public final class Scanner implements Iterable<Row> {
     pieceListener.accept(piece);
     CutRow row = cut == null ? new CutRow() : cut;
     cut = row;
+    row.key = piece.key();
     row.after = reply.getCut();
     row.columns +=
         (int)
@@ -294,7 +305,8 @@ public final class Scanner implements Iterable<Row> {
   }
 
   private void moveTo(@Nullable ByteString key) {
-    boolean atEnd = !scan.end().isEmpty() && scan.end().equals(key);
+    ByteString last = scan.reversed() ? scan.start() : scan.end();
+    boolean atEnd = !last.isEmpty() && last.equals(key);
     position = rowsLeft == 0 || atEnd ? null : key;
   }
 

@@ -76,7 +76,6 @@ class UnsupportedTest extends BigtableTestCase {
     String row = "table_name: 'TABLE' row_key: 'r' " + put;
     String create = "parent: 'projects/p/instances/i' table_id: 'never' table ";
 
-    assertRefused("ReadRowsRequest.reversed", "ReadRows", "table_name: 'TABLE' reversed: true");
     assertRefused("REQUEST_STATS_FULL", "ReadRows", "table_name: 'TABLE' request_stats_view: 2");
     assertRefused("app_profile_id", "ReadRows", "table_name: 'TABLE' app_profile_id: 'batch'");
     assertRefused("authorized_view_name", "ReadRows", "authorized_view_name: 'v'");

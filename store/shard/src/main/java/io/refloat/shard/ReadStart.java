@@ -5,6 +5,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ScanSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,10 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
     return new ReadStart(StoredCell.beforeRow(row), null);
   }
 
-  static ReadStart ofScan(KeyRange range) {
-    return new ReadStart(StoredCell.beforeRow(range.start()), range);
+  static ReadStart ofScan(ScanSpec scan) {
+    KeyRange range = scan.range();
+    return new ReadStart(
+        scan.reversed() ? StoredCell.atEndOf(range) : StoredCell.beforeRow(range.start()), range);
   }
 
   /** May have to read the file's filter. */

@@ -121,7 +121,7 @@ public final class Shard {
 
   /** One page of rows. A bad request is an {@code InvalidRequestException}. */
   public Page scan(ScanSpec scan, ReadScope scope) {
-    if (!range.contains(scan.range().start())) {
+    if (!scan.beginsIn(range)) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
     var instant = new ScanInstant(epoch, contents, inFlight::durableThrough, scan);
@@ -129,7 +129,7 @@ public final class Shard {
     Page page =
         contents.read(
             instant::choose,
-            ReadStart.ofScan(scan.range()),
+            ReadStart.ofScan(scan),
             scope,
             (view, cursors) -> {
               ReadPlan plan = instant.plan(host).cuttingColumns(scan.cutsColumns());

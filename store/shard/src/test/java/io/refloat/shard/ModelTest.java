@@ -243,6 +243,42 @@ class ModelTest {
       }
       assertThat(show(rows)).isEqualTo(show(model.scan(range, selection)));
       assertThat(show(scanCellByCell(range, selection))).isEqualTo(show(rows));
+      if (!range.isEmpty()) {
+        assertThat(show(scanInReverse(range, selection)))
+            .isEqualTo(show(model.scan(range, selection).reversed()));
+      }
+    }
+
+    /** A row that is cut is read again, forward. */
+    private List<ResultRow> scanInReverse(KeyRange range, Selection selection) {
+      List<ResultRow> rows = new ArrayList<>();
+      for (byte[] end = range.end(); end != null; ) {
+        var scan =
+            new ScanSpec(
+                new KeyRange(range.start(), end),
+                selection,
+                null,
+                1 + rows.size() % 7,
+                1 + (500 + 397 * rows.size()) % 900,
+                false,
+                true);
+        Page page =
+            shards.stream()
+                .filter(it -> scan.beginsIn(it.range()))
+                .findAny()
+                .orElseThrow()
+                .shard()
+                .scan(scan);
+        end = page.resumeAt();
+        if (page.cut() == null) {
+          rows.addAll(page.rows());
+        } else {
+          byte[] key = page.rows().getFirst().key();
+          rows.addAll(
+              scanCellByCell(new KeyRange(key, Arrays.copyOf(key, key.length + 1)), selection));
+        }
+      }
+      return rows;
     }
 
     private List<ResultRow> scanCellByCell(KeyRange range, Selection selection) {

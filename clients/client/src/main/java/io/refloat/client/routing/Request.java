@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.ScanKeys;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Outcome;
@@ -69,7 +70,7 @@ final class Request {
   }
 
   static Request scan(String table, ScanRequest scan, long beganNanos) {
-    var request = new Request(RequestKind.SCAN, table, scan.getRange().getStart(), scan);
+    var request = new Request(RequestKind.SCAN, table, ScanKeys.firstOf(scan), scan);
     request.beganNanos = beganNanos;
     if (scan.hasAfter()) {
       request.lastTrouble = "only a part of a large row has come";

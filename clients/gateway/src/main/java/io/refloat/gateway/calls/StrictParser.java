@@ -25,7 +25,7 @@ final class StrictParser {
   /** A message's name, and then its fields. What a later version of the API adds is not here. */
   private static final String SUPPORTED =
       """
-      ReadRowsRequest table_name app_profile_id rows filter rows_limit request_stats_view
+      ReadRowsRequest table_name app_profile_id rows filter rows_limit request_stats_view reversed
       SampleRowKeysRequest table_name app_profile_id
       MutateRowRequest table_name app_profile_id row_key mutations
       MutateRowsRequest table_name app_profile_id entries

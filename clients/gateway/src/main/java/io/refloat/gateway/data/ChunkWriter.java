@@ -49,9 +49,11 @@ final class ChunkWriter {
     }
   }
 
-  /** No row up to this key is left to be written. */
+  /** No row up to this key is left to be written. An empty key says nothing. */
   void noteScannedThrough(ByteString key) {
-    scannedThrough = key;
+    if (!key.isEmpty()) {
+      scannedThrough = key;
+    }
   }
 
   /** Shows that a scan which finds nothing is alive, and spares a retry from beginning again. */

@@ -58,7 +58,8 @@ public final class ReadHandlers {
     try (var meter = new CallFilterMeter(call)) {
       var filter = new CompiledFilter(request.getFilter(), meter);
       List<RowSpan> spans = RowSpan.allOf(request.getRows());
-      new RowStream(table, spans, filter, limit, call, new ChunkWriter(out)).run();
+      new RowStream(table, spans, request.getReversed(), filter, limit, call, new ChunkWriter(out))
+          .run();
     } catch (MissingFamilyException e) {
       throw notFound(e);
     }

@@ -69,6 +69,10 @@ record RowSpan(ByteString start, ByteString end) {
         && end.equals(next(start));
   }
 
+  RowSpan before(ByteString key) {
+    return new RowSpan(start, key);
+  }
+
   RowSpan after(ByteString key) {
     return new RowSpan(next(key), end);
   }

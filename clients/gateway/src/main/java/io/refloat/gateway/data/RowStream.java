@@ -30,6 +30,7 @@ final class RowStream {
   private final GatewayCall call;
   private final ChunkWriter out;
   private final Deque<RowSpan> spans;
+  private final boolean reversed;
 
   private final Cells selection;
 
@@ -40,12 +41,14 @@ final class RowStream {
   RowStream(
       Table table,
       List<RowSpan> spans,
+      boolean reversed,
       CompiledFilter filter,
       long limit,
       GatewayCall call,
       ChunkWriter out) {
     this.table = table;
-    this.spans = new ArrayDeque<>(spans);
+    this.spans = new ArrayDeque<>(reversed ? spans.reversed() : spans);
+    this.reversed = reversed;
     this.filter = filter;
     this.selection = filter.pushdown().cells().requiringFamilies(filter.families());
     this.rowsLeft = limit;
@@ -78,7 +81,7 @@ final class RowStream {
     var round = new ArrayList<FirstPage>();
     try {
       for (RowSpan span : Iterables.limit(spans, (int) Math.min(spansPerRound, wanted))) {
-        var reader = new SpanReader(table, span, selection, wanted);
+        var reader = new SpanReader(table, span, reversed, selection, wanted);
         round.add(new FirstPage(reader, reader.nextPage(held, call.isMemoryShort())));
       }
       round.forEach(page -> SpanReader.await(page.rows));

@@ -91,7 +91,8 @@ final class RowTransactions {
   }
 
   private static Row read(Table table, RowSpan span, Cells cells, Reservation held) {
-    List<Row> rows = SpanReader.await(new SpanReader(table, span, cells, 1).nextPage(held, false));
+    List<Row> rows =
+        SpanReader.await(new SpanReader(table, span, false, cells, 1).nextPage(held, false));
     return rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst();
   }
 

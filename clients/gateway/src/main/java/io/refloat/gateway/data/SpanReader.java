@@ -34,6 +34,7 @@ final class SpanReader {
 
   private final Table table;
   private final RowSpan span;
+  private final boolean reversed;
 
   private final Cells cells;
 
@@ -49,9 +50,10 @@ final class SpanReader {
   private @Nullable RuntimeException refusal;
 
   /** No more than {@code likelyRows} are fetched at first. */
-  SpanReader(Table table, RowSpan span, Cells cells, long likelyRows) {
+  SpanReader(Table table, RowSpan span, boolean reversed, Cells cells, long likelyRows) {
     this.table = table.withPieceListener(piece -> pay(heapOf(piece)));
     this.span = span;
+    this.reversed = reversed;
     this.rest = span;
     this.cells = cells;
     this.scannerLimit = likelyRows;
@@ -61,7 +63,10 @@ final class SpanReader {
     return rest != null;
   }
 
-  /** The pages so far had every row up to and including this key, which need not be a row's. */
+  /**
+   * The pages so far had every row as far as this key and including it. It need not be a row's, and
+   * is empty while none is known.
+   */
   ByteString scannedThrough() {
     return scannedThrough;
   }
@@ -93,9 +98,8 @@ final class SpanReader {
   }
 
   private Scanner scannerOf(RowSpan rest) {
-    return table
-        .scan(Scan.range(rest.start(), rest.end()).select(cells).limit(scannerLimit))
-        .withEmptyPages();
+    Scan scan = Scan.range(rest.start(), rest.end()).select(cells).limit(scannerLimit);
+    return table.scan(reversed ? scan.inReverse() : scan).withEmptyPages();
   }
 
   /** Waits, and throws the failure itself rather than a wrapper. */
@@ -126,12 +130,14 @@ final class SpanReader {
   private void moveBeyond(List<Row> rows) {
     ByteString from = Objects.requireNonNull(rest).start();
     Optional<ByteString> next = scanner == null ? Optional.empty() : scanner.position();
-    rest = next.map(key -> new RowSpan(key, span.end())).orElse(null);
+    rest = next.map(key -> reversed ? span.before(key) : new RowSpan(key, span.end())).orElse(null);
     if (!rows.isEmpty()) {
       scannedThrough = rows.getLast().key();
       if (scanner != null && scannerRows + rows.size() == scannerLimit) {
-        rest = span.after(scannedThrough);
+        rest = reversed ? span.before(scannedThrough) : span.after(scannedThrough);
       }
+    } else if (reversed) {
+      scannedThrough = next.orElse(scannedThrough);
     } else if (!next.equals(Optional.of(from)) && !from.equals(span.end())) {
       // The store tells only the first key that it has not looked at, so this lags by a page.
       scannedThrough = from;

@@ -96,7 +96,7 @@ public final class ReadHandler {
   private ScanReply page(ScanRequest request, ReadScope scope) {
     try {
       ScanSpec scan = RequestWire.scan(request, REPLY_BYTES);
-      return switch (OwnershipCheck.find(shards, request.getShardId(), scan.range().start())) {
+      return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
         case OwnershipCheck.Here here -> {
           ScanReply page = ReplyWire.page(here.shard().scan(scan, scope));

@@ -82,6 +82,9 @@ final class RequestWire {
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {
+    if (request.getReversed() && request.hasAfter()) {
+      throw new InvalidRequestException("the rest of a row cannot be read in reverse");
+    }
     int maxRows = saturated(request.getMaxRows());
     return new ScanSpec(
         ControlWire.decode(request.getRange()),
@@ -89,7 +92,8 @@ final class RequestWire {
         request.hasAfter() ? position(request.getAfter()) : null,
         maxRows == 0 ? ROWS_PER_PAGE : Math.min(maxRows, ROWS_PER_PAGE),
         maxBytes,
-        request.getAcceptsCutColumns());
+        request.getAcceptsCutColumns(),
+        request.getReversed());
   }
 
   private static RowPosition position(RowPositionOrBuilder position) {

@@ -12,6 +12,15 @@ public interface CellCursor {
 
   @Nullable StoredCell next();
 
+  /**
+   * Returns a row key below that of {@code beforeRow} such that no row here lies between the two,
+   * or null if none is below it. The key need not be a row's. The cursor then starts afresh, with a
+   * seek.
+   */
+  default byte @Nullable [] rewindBelow(StoredCell beforeRow) {
+    throw new UnsupportedOperationException("only the cursors that serve reads go back");
+  }
+
   /** No cell here is later than this, so a later tombstone hides all of them in its scope. */
   Sequence newest();
 

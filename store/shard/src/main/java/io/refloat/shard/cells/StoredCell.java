@@ -24,6 +24,8 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** In the tag of a put whose timestamp a server picked, in every format. */
   public static final int PICKED = 64;
 
+  private static final int LONGER_THAN_ANY_ROW_KEY = 8 << 10;
+
   private static final byte[] NOTHING = {};
 
   private byte[] bytes = NOTHING;
@@ -97,6 +99,16 @@ public final class StoredCell implements Comparable<StoredCell> {
     StoredCell key = afterAllOf(CellType.PUT);
     key.setVersion(timestamp, Long.MAX_VALUE, Long.MAX_VALUE);
     return key;
+  }
+
+  /** A key after every row of {@code range}, and before any other that is higher. */
+  public static StoredCell atEndOf(KeyRange range) {
+    byte[] end = range.end();
+    if (end.length == 0) {
+      end = new byte[LONGER_THAN_ANY_ROW_KEY];
+      Arrays.fill(end, (byte) 0xff);
+    }
+    return beforeRow(end);
   }
 
   /** A short key that is not before this cell, and is before {@code next}. */

@@ -41,6 +41,27 @@ final class BlockCursor {
 
   /** Moves to the first cell not before {@code key}, which lies after the current cell. */
   @Nullable StoredCell seek(StoredCell key) {
+    skipTowards(key);
+    StoredCell found = next();
+    while (found != null && found.compareTo(key) < 0) {
+      found = next();
+    }
+    return found;
+  }
+
+  /** The last cell before {@code key}, if any. For a cursor that has not moved, and it stays so. */
+  @Nullable StoredCell lastBefore(StoredCell key) {
+    skipTowards(key);
+    StoredCell passed = null;
+    for (StoredCell at = next(); at != null && at.compareTo(key) < 0; at = next()) {
+      passed = at.copy();
+    }
+    nextPosition = 0;
+    return passed;
+  }
+
+  /** Goes to the last mark that is before {@code key}, if that is ahead. */
+  private void skipTowards(StoredCell key) {
     int start = nextPosition;
     int low = 0;
     int high = marks;
@@ -55,11 +76,6 @@ final class BlockCursor {
       }
     }
     nextPosition = start;
-    StoredCell found = next();
-    while (found != null && found.compareTo(key) < 0) {
-      found = next();
-    }
-    return found;
   }
 
   @Nullable StoredCell next() {

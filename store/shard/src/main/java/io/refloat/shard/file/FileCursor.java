@@ -78,6 +78,40 @@ final class FileCursor implements CellCursor {
     return ifInRange(cell != null ? cell : firstOfNextBlock());
   }
 
+  /**
+   * At the start of a block it gives the key of the index's entry before, and so reads no other.
+   */
+  @Override
+  public byte @Nullable [] rewindBelow(StoredCell beforeRow) {
+    path.clear();
+    KeyRange range = file.ref().range();
+    StoredCell key = beforeRow.isBeforeEndOf(range) ? beforeRow : StoredCell.atEndOf(range);
+    StoredCell below = lastKeyBefore(key);
+    return below != null && range.contains(below.array(), below.rowFrom(), below.rowTo())
+        ? below.copyRow()
+        : null;
+  }
+
+  private @Nullable StoredCell lastKeyBefore(StoredCell key) {
+    StoredCell below = null;
+    var index = new BlockCursor(indexes.apply(file.topIndex()));
+    for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
+      StoredCell passed = index.lastBefore(key);
+      below = passed != null ? passed : below;
+      StoredCell found = index.seek(key);
+      if (found == null) {
+        return below;
+      }
+      IndexEntry entry = IndexEntry.of(found);
+      if (entry instanceof IndexEntry.Block) {
+        passed = new BlockCursor(blocks.apply(entry.extent()), values).lastBefore(key);
+        return passed != null ? passed : below;
+      }
+      index = new BlockCursor(indexes.apply(entry.extent()));
+    }
+    throw new CorruptDataException("an index leads to no block");
+  }
+
   @Override
   public Sequence newest() {
     return file.newest();

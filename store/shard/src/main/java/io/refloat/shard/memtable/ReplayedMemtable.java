@@ -140,6 +140,18 @@ public final class ReplayedMemtable implements Memtable {
       return current();
     }
 
+    @Override
+    public byte @Nullable [] rewindBelow(StoredCell beforeRow) {
+      at = 0;
+      seek(beforeRow);
+      if (at == 0) {
+        return null;
+      }
+      chunks.readCell(addresses[at - 1], cell);
+      at = 0;
+      return cell.copyRow();
+    }
+
     private @Nullable StoredCell current() {
       if (at == addresses.length) {
         return null;

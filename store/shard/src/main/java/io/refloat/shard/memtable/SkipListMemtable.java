@@ -141,6 +141,17 @@ public final class SkipListMemtable implements Memtable {
       return visibleFrom(nodes.link(node, 0));
     }
 
+    @Override
+    public byte @Nullable [] rewindBelow(StoredCell beforeRow) {
+      var before = new int[SkipListNodes.LEVELS];
+      search(beforeRow, cell, before);
+      if (before[0] == SkipListNodes.HEAD) {
+        return null;
+      }
+      EditFormat.readRow(arena.chunk(nodes.chunk(before[0])), nodes.position(before[0]), cell);
+      return cell.copyRow();
+    }
+
     private @Nullable StoredCell visibleFrom(int first) {
       for (node = first; node != SkipListNodes.HEAD; node = nodes.link(node, 0)) {
         EditFormat.readCell(arena.chunk(nodes.chunk(node)), nodes.position(node), cell);

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Part of a scan. It may have no rows and still not be the last.
  *
  * @param rows none is empty, and only the last may have more
- * @param resumeAt every row below this key has been looked at; null once the whole range has
+ * @param resumeAt every row below this key has been looked at (in a reversed scan, every row from
+ *     it up); null once the whole range has
  * @param cut where the last row was cut, if it has more
  * @param rowChanged the rest of a cut row cannot be read as of its first piece; there are no rows
  */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxRows at least 1
  * @param maxBytes the page ends once it holds this much; it may be passed by one column
  * @param cutsColumns a column that alone holds {@code maxBytes} is cut between two versions
+ * @param reversed from the highest row down. It is then the last key of the range that lies in the
+ *     shard, and there is no {@code after}
  */
 public record ScanSpec(
     KeyRange range,
@@ -17,9 +19,29 @@ public record ScanSpec(
     @Nullable RowPosition after,
     int maxRows,
     int maxBytes,
-    boolean cutsColumns) {
+    boolean cutsColumns,
+    boolean reversed) {
+  public ScanSpec(
+      KeyRange range,
+      Selection selection,
+      @Nullable RowPosition after,
+      int maxRows,
+      int maxBytes,
+      boolean cutsColumns) {
+    this(range, selection, after, maxRows, maxBytes, cutsColumns, false);
+  }
+
   public ScanSpec(
       KeyRange range, Selection selection, @Nullable RowPosition after, int maxRows, int maxBytes) {
     this(range, selection, after, maxRows, maxBytes, false);
+  }
+
+  /** Whether its first key lies in {@code shard}. */
+  public boolean beginsIn(KeyRange shard) {
+    if (!reversed) {
+      return shard.contains(range.start());
+    }
+    var below = new KeyRange(shard.start(), range.end());
+    return !below.isEmpty() && shard.covers(below);
   }
 }

@@ -1,7 +1,6 @@
 package io.refloat.shard.read;
 
 import io.refloat.shard.cells.CellCursor;
-import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
@@ -13,6 +12,7 @@ import io.refloat.shard.model.ScanSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gets and scans over the cursors of a shard's sources. */
 public final class Reads {
@@ -47,17 +47,20 @@ public final class Reads {
       ReadScope scope) {
     KeyRange range = scan.range().intersect(shard);
     StoredCell start = StoredCell.beforeRow(range.start());
-    var cursor = new MergedCursor(sources, start);
+    RowWalk walk =
+        scan.reversed()
+            ? new RowWalk.Reverse(sources, range, scope)
+            : new RowWalk.Forward(sources, range);
     List<ResultRow> rows = new ArrayList<>();
     long bytes = 0;
     StoredCell cell;
-    while ((cell = cursor.current()) != null && cell.isBeforeEndOf(range)) {
+    while ((cell = walk.nextRow()) != null) {
       boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
-      if (full || cursor.moves() >= maxMoves) {
-        return new Page(rows, cell.copyRow());
+      if (full || walk.moves() >= maxMoves) {
+        return new Page(rows, walk.resumeWith(cell.copyRow()));
       }
-      StoredCell afterRow = cell.afterScopeOf(CellType.DELETE_ROW);
-      var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), scope);
+
+      var reader = new RowReader(walk.cursor(), plan, cell, scan.maxBytes(), scope);
       if (scan.after() != null && cell.hasRowOf(start)) {
         reader.resume(scan.after());
       }
@@ -69,15 +72,24 @@ public final class Reads {
         bytes += reader.bytes();
         boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
         if (!fits) {
-          return new Page(rows, row.key());
+          return new Page(rows, walk.resumeWith(row.key()));
         }
         rows.add(row);
         if (row.more()) {
           return new Page(rows, row.key(), reader.cutAt(visible), false);
         }
       }
-      cursor.seek(afterRow);
     }
-    return new Page(rows, Arrays.equals(range.end(), scan.range().end()) ? null : shard.end());
+    return new Page(rows, beyond(range, scan));
+  }
+
+  /**
+   * Where a scan goes on once it has seen {@code covered}, its part of one shard; null if nowhere.
+   */
+  private static byte @Nullable [] beyond(KeyRange covered, ScanSpec scan) {
+    if (scan.reversed()) {
+      return Arrays.equals(covered.start(), scan.range().start()) ? null : covered.start();
+    }
+    return Arrays.equals(covered.end(), scan.range().end()) ? null : covered.end();
   }
 }

@@ -71,12 +71,18 @@ final class CheckedRequests {
    *
    * @param unknown rows that may lie among them, of which nothing is expected
    */
-  void scan(List<OwnedRow> rows, Set<ByteString> unknown, DrawnSelection asked, int limit) {
+  void scan(
+      List<OwnedRow> rows,
+      Set<ByteString> unknown,
+      DrawnSelection asked,
+      int limit,
+      boolean reversed) {
     long sent = ledger.now();
     var scan = Scan.range(rows.getFirst().key, Scan.row(rows.getLast().key).end());
+    scan = reversed ? scan.inReverse() : scan;
     NavigableMap<ByteString, List<Cell>> got;
     try {
-      got = byKey(table.scan(scan.select(asked.toCells()).limit(limit)), limit);
+      got = byKey(table.scan(scan.select(asked.toCells()).limit(limit)), limit, reversed);
     } catch (RefloatException e) {
       excuse(e, asked.familiesNamed(), sent);
       return;
@@ -190,8 +196,10 @@ final class CheckedRequests {
     ledger.refused.add(failure.effect() == RefloatException.Effect.NONE ? 1 : 0);
   }
 
-  private static NavigableMap<ByteString, List<Cell>> byKey(Iterable<Row> scan, int limit) {
-    var rows = new TreeMap<ByteString, List<Cell>>(ByteString.unsignedLexicographicalComparator());
+  private static NavigableMap<ByteString, List<Cell>> byKey(
+      Iterable<Row> scan, int limit, boolean reversed) {
+    var order = ByteString.unsignedLexicographicalComparator();
+    var rows = new TreeMap<ByteString, List<Cell>>(reversed ? order.reversed() : order);
     for (Row row : scan) {
       if (row.cells().isEmpty() || rows.size() == limit || rows.ceilingKey(row.key()) != null) {
         String key = ModelPlan.describe(row.key());

@@ -88,7 +88,12 @@ final class ModelWorker {
     } else if (percent < 88) {
       int first = rows.indexOf(row);
       List<OwnedRow> range = rows.subList(first, random.nextInt(first, rows.size()) + 1);
-      requests.scan(range, givenUp, chooser.selection(row), chooser.oneOf(List.of(1, 2, 100)));
+      requests.scan(
+          range,
+          givenUp,
+          chooser.selection(row),
+          chooser.oneOf(List.of(1, 2, 100)),
+          /* reversed= */ percent >= 85);
     } else {
       requests.readInPieces(row, chooser.selection(row), piece -> disturb(row, piece));
     }

@@ -35,6 +35,11 @@ public final class ScanCommand extends ClientCommand {
   @Option(names = "--limit", paramLabel = "N", description = "At most this many rows.")
   private long limit = Long.MAX_VALUE;
 
+  @Option(
+      names = "--reverse",
+      description = "The same rows from the highest key down. --start is still the lower bound.")
+  private boolean reverse;
+
   @Mixin private Reading reading;
 
   @Override
@@ -46,6 +51,6 @@ public final class ScanCommand extends ClientCommand {
         prefix.isEmpty()
             ? Scan.range(argument(start), argument(end))
             : Scan.prefix(argument(prefix));
-    reading.print(client.table(table), scan.limit(limit), output());
+    reading.print(client.table(table), (reverse ? scan.inReverse() : scan).limit(limit), output());
   }
 }

@@ -1,0 +1,137 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through the rows of a range in a scan's order. */
+sealed interface RowWalk {
+  /**
+   * Moves to the next row, and returns a key in it, valid until the cursor moves; null at the end.
+   */
+  @Nullable StoredCell nextRow();
+
+  /** At the start of that row. */
+  MergedCursor cursor();
+
+  /** A measure of the work so far. */
+  long moves();
+
+  /** Where a later page goes on, so that it begins with {@code row}, which is the present one. */
+  byte[] resumeWith(byte[] row);
+
+  /** From the lowest row up. */
+  final class Forward implements RowWalk {
+    private final MergedCursor cursor;
+    private final KeyRange range;
+    private @Nullable StoredCell afterRow;
+
+    Forward(List<CellCursor> sources, KeyRange range) {
+      this.cursor = new MergedCursor(sources, StoredCell.beforeRow(range.start()));
+      this.range = range;
+    }
+
+    @Override
+    public @Nullable StoredCell nextRow() {
+      if (afterRow != null) {
+        cursor.seek(afterRow);
+      }
+      StoredCell cell = cursor.current();
+      if (cell == null || !cell.isBeforeEndOf(range)) {
+        return null;
+      }
+      afterRow = cell.afterScopeOf(CellType.DELETE_ROW);
+      return cell;
+    }
+
+    @Override
+    public MergedCursor cursor() {
+      return cursor;
+    }
+
+    @Override
+    public long moves() {
+      return cursor.moves();
+    }
+
+    @Override
+    public byte[] resumeWith(byte[] row) {
+      return row;
+    }
+  }
+
+  /** From the highest down. Each row is still read forward, from the sources that may have it. */
+  final class Reverse implements RowWalk {
+    /** About what two searches cost, counted in steps. */
+    private static final int MOVES_PER_REWIND = 16;
+
+    private final NavigableMap<byte[], List<CellCursor>> byNextRow =
+        new TreeMap<>(Arrays::compareUnsigned);
+    private final KeyRange range;
+    private final ReadScope scope;
+    private List<CellCursor> inRow;
+    private StoredCell row;
+    private byte[] lastRow;
+    private MergedCursor cursor;
+    private long moves;
+
+    Reverse(List<CellCursor> sources, KeyRange range, ReadScope scope) {
+      this.range = range;
+      this.scope = scope;
+      row = StoredCell.atEndOf(range);
+      lastRow = range.end();
+      inRow = List.of();
+      cursor = new MergedCursor(inRow, row);
+      sources.forEach(this::rewind);
+    }
+
+    @Override
+    public @Nullable StoredCell nextRow() {
+      long rewinding = (long) MOVES_PER_REWIND * inRow.size();
+      scope.noteMoves(rewinding);
+      moves += cursor.moves() + rewinding;
+      inRow.forEach(this::rewind);
+      Map.Entry<byte[], List<CellCursor>> next = byNextRow.pollLastEntry();
+      if (next == null) {
+        return null;
+      }
+      lastRow = inRow.isEmpty() ? lastRow : row.copyRow();
+      row = StoredCell.beforeRow(next.getKey());
+      inRow = next.getValue();
+      cursor = new MergedCursor(inRow, row);
+      return row;
+    }
+
+    private void rewind(CellCursor source) {
+      byte[] below = source.rewindBelow(row);
+      if (below != null && range.contains(below)) {
+        byNextRow.computeIfAbsent(below, _ -> new ArrayList<>()).add(source);
+      }
+    }
+
+    @Override
+    public MergedCursor cursor() {
+      return cursor;
+    }
+
+    @Override
+    public long moves() {
+      return moves;
+    }
+
+    @Override
+    public byte[] resumeWith(byte[] present) {
+      return lastRow;
+    }
+  }
+}
