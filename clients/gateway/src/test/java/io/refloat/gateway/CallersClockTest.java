@@ -26,7 +26,7 @@ class CallersClockTest extends BigtableTestCase {
   private final AtomicInteger hoursBehind = new AtomicInteger();
   private final AtomicInteger attempts = new AtomicInteger();
 
-  /** An attempt is doubted once its connection is older than half of its timeout of 20 s. */
+  /** An attempt is doubted once its connection is older than half of its timeout. */
   @Test
   void everyIncrementSucceedsOnceThoughTheGatewayAsksForSomeAgain() throws Exception {
     long giveUp = System.nanoTime() + Duration.ofMinutes(1).toNanos();
@@ -54,6 +54,13 @@ class CallersClockTest extends BigtableTestCase {
                 .setChannelConfigurator(
                     channel -> channel.usePlaintext().intercept(new SlowClock()))
                 .build());
+    var increments = settings.stubSettings().readModifyWriteRowSettings();
+    Duration timeout = Duration.ofSeconds(8);
+    increments.setRetrySettings(
+        increments.getRetrySettings().toBuilder()
+            .setInitialRpcTimeoutDuration(timeout)
+            .setMaxRpcTimeoutDuration(timeout)
+            .build());
     return settings.build();
   }
 

@@ -25,6 +25,7 @@ import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
+import io.refloat.protocol.table.Granularity;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -43,7 +44,7 @@ class CrashAtEveryRecordTest {
   void aCreateEndsWholeOrUndone(Trouble trouble) {
     Report report =
         check(
-            new CreateTable("u", FAMILIES, List.of(key("m"))),
+            new CreateTable("u", FAMILIES, List.of(key("m")), Granularity.MILLIS),
             trouble,
             (_, state) -> assertThat(layout(state, "u")).containsOnlyKeys("", "m"));
     assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);

@@ -63,6 +63,17 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aTableOfMillisecondsIsListedAsSuchAndScannedInReverse() throws IOException {
+    succeed("table create series --family m --millis --shards 2");
+    List.of("1", "2", "9").forEach(row -> succeed("put series " + row + " m:q v"));
+
+    assertThat(succeed("table list --json").json().findValuesAsText("granularity"))
+        .contains("millis");
+    assertThat(succeed("scan series --reverse --limit 2 --tsv").out())
+        .isEqualTo("9\tm:q\tv\n2\tm:q\tv\n");
+  }
+
+  @Test
   void whatWasImportedIsScannedBackThroughOperationsAndARestartOfEverything() throws IOException {
     succeed("table create bulk --family m --shards 4");
     String cells =
