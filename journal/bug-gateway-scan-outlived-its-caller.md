@@ -1,6 +1,6 @@
 # A gateway's scan went on after its caller had left, and failed if a family was dropped
 
-Id: G22. Status: fixed.
+Id: G22. Status: fixed. A dropped family now ends a scan again, [on purpose](bug-misspelt-family-read-as-empty.md).
 
 Found by: a tester of the clients, with real processes and Google's clients.
 
