@@ -1,6 +1,7 @@
 package io.refloat.gateway;
 
 import static io.grpc.Metadata.ASCII_STRING_MARSHALLER;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ class HeldUpAttemptTest {
           var caller = new Caller(simulation);
           caller.secondsAhead = secondsAhead;
           caller.deliver("prompt", caller.beginAttempt());
-          simulation.driver().sleep(ofSeconds(600));
+          simulation.driver().sleep(ofMinutes(10));
 
           Metadata first = caller.beginAttempt();
           Metadata second = caller.beginAttempt();
@@ -78,7 +79,7 @@ class HeldUpAttemptTest {
         simulation -> {
           var caller = new Caller(simulation);
           caller.knowsCookies = cookies;
-          simulation.driver().sleep(ofSeconds(600));
+          simulation.driver().sleep(ofMinutes(10));
           caller.secondsAhead = -60;
 
           for (int i = 0; i < 3; i++) {

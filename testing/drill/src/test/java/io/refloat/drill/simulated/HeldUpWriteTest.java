@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.Family;
@@ -36,7 +37,7 @@ class HeldUpWriteTest {
           cluster.sleep(ofMillis(500));
           left.complete(true);
           servers.forEach(name -> cluster.node(name).resume());
-          cluster.sleep(ofMillis(2_000));
+          cluster.sleep(ofSeconds(2));
 
           assertThat(table.get("r")).isPresent();
           assertThat(delete).isCompletedExceptionally();
