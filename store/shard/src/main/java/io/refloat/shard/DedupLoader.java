@@ -1,7 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.budget.MemoryBudget;
-import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.edit.HistoryEntry;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import java.util.List;
@@ -61,7 +61,7 @@ final class DedupLoader implements AutoCloseable {
   }
 
   /** Nearly all receipts leave nothing behind, so they are paid for afterwards, a few at a time. */
-  void addAll(List<EditHeader> receipts) {
+  void addAll(List<HistoryEntry> receipts) {
     history.addAll(receipts);
     reserve(0, 0);
   }

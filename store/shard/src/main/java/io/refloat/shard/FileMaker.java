@@ -9,6 +9,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionFilter;
 import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
@@ -126,7 +127,7 @@ final class FileMaker {
                 file.write(bytes);
               },
               layout);
-      sift(inputs, meter, reach, writer, cancelled);
+      sift(inputs, meter, reach, checkpoint.horizons(), writer, cancelled);
       var ref = new FileRef(path, writer.finish(checkpoint), range, file.commit());
       FileReader stored = context.storage().openFile(path, ref.locator());
       return SortedFile.writtenBy(writer, stored, context.cache(), ref);
@@ -144,9 +145,10 @@ final class FileMaker {
       Inputs inputs,
       MemoryMeter meter,
       CompactionScope reach,
+      Horizons horizons,
       SortedFileWriter writer,
       BooleanSupplier cancelled) {
-    var sieve = new CompactionFilter(host.schema(), host.agreed(), reach);
+    var filter = new CompactionFilter(host.schema(), host.agreed(), horizons, reach);
     long largestCell = 0;
     var cells =
         new MergedCursor(
@@ -154,7 +156,7 @@ final class FileMaker {
     for (StoredCell cell = cells.current();
         cell != null && cell.isBeforeEndOf(range);
         cells.next(), cell = cells.current()) {
-      if (sieve.keeps(cell)) {
+      if (filter.keeps(cell)) {
         int held = Math.min(cell.columnBytes(), writer.chunkBytes());
         if (held > largestCell) {
           meter.charge(WRITERS_COPIES * (held - largestCell));
@@ -168,11 +170,11 @@ final class FileMaker {
     }
   }
 
-  /** Sieves that all keep the same cells, whenever they are used. */
-  Supplier<CompactionFilter> sievesAsOfNow(CompactionScope reach) {
+  /** Filters that all keep the same cells, whenever they are used. */
+  Supplier<CompactionFilter> filtersAsOfNow(CompactionScope reach) {
     Schema schema = host.schema();
     ClusterInstant agreed = host.agreed();
-    return () -> new CompactionFilter(schema, agreed, reach);
+    return () -> new CompactionFilter(schema, agreed, Horizons.NONE, reach);
   }
 
   int blockBytes() {

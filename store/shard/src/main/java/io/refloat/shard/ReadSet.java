@@ -1,7 +1,7 @@
 package io.refloat.shard;
 
-import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.edit.EditBuilder;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
@@ -9,7 +9,6 @@ import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
-import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.PickedVersions;
 import io.refloat.shard.read.ReadPlan;
@@ -21,14 +20,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cells of its row on which a change depends, as they were read under one schema.
+ * The cells of its row on which a change depends, as they were read at one time.
  *
  * @param newest of each column that it increments or otherwise reads
  * @param selected by its condition on cells
  * @param picked the {@link PickedVersions} that its puts in place may replace
  */
 record ReadSet(
-    Schema schema, List<ResultCell> newest, List<ResultCell> selected, List<ResultCell> picked) {
+    Expiry expiry, List<ResultCell> newest, List<ResultCell> selected, List<ResultCell> picked) {
   /** More than the largest change's counters and the largest value of a condition take. */
   private static final long MAX_BYTES_READ = 32 << 20;
 
@@ -42,14 +41,14 @@ record ReadSet(
 
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(ReadPath contents, LongSupplier through) {
-    ReadSet read(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
-      List<ResultCell> newest = newest(change, schema, now, scope);
+    ReadSet read(Change change, Expiry expiry, ReadScope scope) {
+      List<ResultCell> newest = newest(change, expiry, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
-        var plan = new ReadPlan(condition.selection(), schema, now);
+        var plan = new ReadPlan(condition.selection(), expiry);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
-      return new ReadSet(schema, newest, selected, picked(change, schema, now, scope));
+      return new ReadSet(expiry, newest, selected, picked(change, expiry, scope));
     }
 
     /**
@@ -58,38 +57,35 @@ record ReadSet(
      * @param lookAheadBytes how much to read in spite of a limit on columns, for those that take
      *     the place of expired ones
      */
-    Early readEarly(
-        Change change, Schema schema, ClusterInstant now, long lookAheadBytes, ReadScope scope) {
+    Early readEarly(Change change, Expiry expiry, long lookAheadBytes, ReadScope scope) {
       Selection selection =
           change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
       int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
       if (lookAheadBytes > 0 && limit < Integer.MAX_VALUE) {
-        var plan = new ReadPlan(selection.withAllColumns(), schema, now);
+        var plan = new ReadPlan(selection.withAllColumns(), expiry);
         ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         if (!row.more() || columnsIn(row.cells()) > limit) {
-          List<ResultCell> newest = newest(change, schema, now, scope);
-          var read = new ReadSet(schema, newest, row.cells(), picked(change, schema, now, scope));
+          List<ResultCell> newest = newest(change, expiry, scope);
+          var read = new ReadSet(expiry, newest, row.cells(), picked(change, expiry, scope));
           return new Early(read, limit, row.more());
         }
         scope.dropResult();
       }
-      ReadSet read = read(change, schema, now, scope);
+      ReadSet read = read(change, expiry, scope);
       return new Early(read, limit, columnsIn(read.selected()) == limit);
     }
 
-    private List<ResultCell> newest(
-        Change change, Schema schema, ClusterInstant now, ReadScope scope) {
+    private List<ResultCell> newest(Change change, Expiry expiry, ReadScope scope) {
       List<Column> columns = EditBuilder.columnsRead(change);
       if (columns.isEmpty()) {
         return List.of();
       }
-      var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
+      var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), expiry);
       return cells(change, plan, scope, "the cells to increment are too large to be counters");
     }
 
-    private List<ResultCell> picked(
-        Change change, Schema schema, ClusterInstant now, ReadScope scope) {
-      var versions = new PickedVersions(change, schema);
+    private List<ResultCell> picked(Change change, Expiry expiry, ReadScope scope) {
+      var versions = new PickedVersions(change, expiry);
       if (!versions.needsRead()) {
         return List.of();
       }
@@ -107,7 +103,7 @@ record ReadSet(
           () -> contents.enter(through),
           start,
           scope,
-          (_, cursors) -> versions.walk(cursors, start.key(), now, scope));
+          (_, cursors) -> versions.walk(cursors, start.key(), scope));
     }
 
     private List<ResultCell> cells(
@@ -128,12 +124,14 @@ record ReadSet(
    */
   record Early(ReadSet read, int maxColumns, boolean mayHaveMore) {
     /** What would be read now, or null if only a new read can tell. */
-    @Nullable ReadSet at(Schema present, ClusterInstant now) {
-      if (!read.schema().equals(present)) {
+    @Nullable ReadSet at(Expiry present) {
+      if (!present.differsOnlyInTime(read.expiry())) {
         return null;
       }
       Predicate<ResultCell> kept =
-          it -> it.timestampMicros() >= present.named(it.column().family()).oldestKept(now);
+          it ->
+              !present.hidesByTime(
+                  present.schema().named(it.column().family()), it.timestampMicros());
       List<ResultCell> selected = new ArrayList<>();
       int columns = 0;
       for (ResultCell cell : read.selected()) {

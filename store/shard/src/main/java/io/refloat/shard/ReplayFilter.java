@@ -72,7 +72,7 @@ final class ReplayFilter {
     long head = edit.rowHead();
     boolean plainlyInside =
         Long.compareUnsigned(head, startHead) > 0 && Long.compareUnsigned(head, endHead) < 0;
-    return plainlyInside || edit.isIn(range);
+    return plainlyInside || edit.isHorizon() || edit.isIn(range);
   }
 
   private boolean isInRun() {

@@ -5,7 +5,8 @@ import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.CompactionScope;
-import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.edit.HistoryEntry;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.run.RunFormat;
 import io.refloat.shard.run.SortedRun;
 import io.refloat.shard.run.Tiering;
@@ -62,7 +63,7 @@ final class RunMaker {
       throws InterruptedException {
     InFlightEdits.awaitDurable(frozen.lastEdit());
     WriteHistory history = context.newHistory();
-    List<EditHeader> receipts = new ArrayList<>();
+    List<HistoryEntry> receipts = new ArrayList<>();
     frozen.table().forEachReceipt(receipts::add);
     history.addAll(receipts);
     List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
@@ -115,11 +116,13 @@ final class RunMaker {
       FileMaker.Inputs cursors,
       WriteHistory history,
       BooleanSupplier cancelled) {
+    Horizons horizons = history.horizons();
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
       return format.make(
           after,
           depth,
-          writer -> files.sift(cursors, meter, CompactionScope.UNBROKEN, writer, cancelled),
+          writer ->
+              files.sift(cursors, meter, CompactionScope.UNBROKEN, horizons, writer, cancelled),
           history.checkpoint(new Sequence(format.epoch().value(), through)));
     }
   }

@@ -2,14 +2,13 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
-import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import java.util.List;
@@ -39,7 +38,7 @@ final class ScanInstant {
   private long counter;
   private boolean readsKept;
   private boolean altered;
-  private boolean expires;
+  private @Nullable Expiry expiry;
 
   ScanInstant(Epoch epoch, ReadPath contents, LongSupplier durableThrough, ScanSpec scan) {
     RowPosition after = scan.after();
@@ -82,15 +81,17 @@ final class ScanInstant {
   }
 
   /** Made once the read has chosen its edits, so that none was written under a later schema. */
-  ReadPlan plan(ShardHost host) {
-    Schema schema = host.schema();
-    if (firstPiece == null) {
-      return new ReadPlan(selection, schema, host.expiry());
-    }
-    var plan = new ReadPlan(selection, schema, new ClusterInstant(firstMicros, host.now().steps()));
-    altered = plan.fingerprint() != firstSchema;
-    expires = schema.limitsAge();
-    return plan;
+  ReadPlan plan(HorizonKeeper horizons) {
+    Expiry used =
+        firstPiece == null ? horizons.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
+    expiry = used;
+    altered = firstPiece != null && used.fingerprint() != firstSchema;
+    return new ReadPlan(selection, used);
+  }
+
+  /** That of the last plan. */
+  Expiry expiry() {
+    return requireNonNull(expiry);
   }
 
   /** Whether the page, now that it has been read, may lack cells that the first piece could see. */
@@ -102,7 +103,7 @@ final class ScanInstant {
 
   /** Rewrites go by the agreed time, and that of an earlier owner is not known. */
   private boolean mayHaveDroppedExpiredCells(long agreedMicros) {
-    return expires
+    return expiry().schema().limitsAge()
         && firstPiece != null
         && (agreedMicros > firstMicros || firstPiece.epoch() != epoch);
   }

@@ -1,7 +1,10 @@
 package io.refloat.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
@@ -25,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -36,6 +40,10 @@ import java.util.function.Supplier;
  *
  * <p>Methods that touch storage fail with a {@code StorageException} or a {@code
  * CorruptDataException}, change nothing when they do, and may be called again.
+ *
+ * <p>A read that leaves out an expired cell may give an edit to the log, and its result may be used
+ * only once its scope's {@linkplain ReadScope#horizon horizon} is durable. If none can be logged,
+ * the read fails with a {@link CancellationException}.
  */
 public final class Shard {
   private final ShardContext context;
@@ -45,6 +53,7 @@ public final class Shard {
   private final InFlightEdits inFlight = new InFlightEdits();
   private final ReadPath contents;
   private final WritePath writes;
+  private final HorizonKeeper horizons;
   private final RunMaker runs;
   private final ShardMaintenance upkeep;
 
@@ -61,6 +70,7 @@ public final class Shard {
     ReadView sources = new ShardLoader(context, opening, history).load(salvage, salvaged);
     contents = new ReadPath(context, sources, inFlight::isAbandoned);
     writes = new WritePath(host, opening, contents, inFlight, history);
+    horizons = writes.horizons();
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new ShardMaintenance(host, contents, writes, files, !opening.inheritances().isEmpty());
     upkeep.replaced(opening.givenUp(), salvaged);
@@ -111,7 +121,23 @@ public final class Shard {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
-    return contents.row(inFlight::durableThrough, row, plan, maxBytes, scope);
+    var used = new AtomicReference<ReadPlan>();
+    ResultRow result =
+        contents.row(
+            inFlight::durableThrough,
+            row,
+            () -> used.updateAndGet(_ -> plan.get()),
+            maxBytes,
+            scope);
+    cover(requireNonNull(used.get()).expiry(), scope);
+    return result;
+  }
+
+  private void cover(Expiry used, ReadScope scope) {
+    if (used.hasHiddenAny()) {
+      horizons.cover(used);
+      scope.dependOnHorizon(horizons.durable());
+    }
   }
 
   /** As {@link #get}, for a caller that has no deadline. */
@@ -132,14 +158,18 @@ public final class Shard {
             ReadStart.ofScan(scan),
             scope,
             (view, cursors) -> {
-              ReadPlan plan = instant.plan(host).cuttingColumns(scan.cutsColumns());
+              ReadPlan plan = instant.plan(horizons).cuttingColumns(scan.cutsColumns());
               Page read = Reads.page(cursors, instant.chosen(), range, scan, plan, work, scope);
               instant.keepForTheRest(view, read);
               return read;
             });
-    return instant.isSpoiled(contents.current().files(), host.agreed().micros())
-        ? Page.ROW_CHANGED
-        : page;
+    // The time of a first piece may be one that this server's will not reach for long.
+    if (instant.isSpoiled(contents.current().files(), host.agreed().micros())
+        || (scan.after() != null && !horizons.tryToCover(instant.expiry()))) {
+      return Page.ROW_CHANGED;
+    }
+    cover(instant.expiry(), scope);
+    return page;
   }
 
   /** The same for a caller that has no deadline. */
@@ -153,6 +183,14 @@ public final class Shard {
    */
   public void reportCompactions() {
     upkeep.reportCompactions();
+  }
+
+  /**
+   * Keeps hidden what had expired when the time stepped back, even if no read has met it. To be
+   * called every so often while the shard serves.
+   */
+  public void watchTime() {
+    horizons.watchTime();
   }
 
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
@@ -182,7 +220,7 @@ public final class Shard {
 
   /** Made once a read has chosen its edits, so that none was written under a later schema. */
   private ReadPlan plan(Selection selection) {
-    return new ReadPlan(selection, host.schema(), host.expiry());
+    return new ReadPlan(selection, horizons.expiry());
   }
 
   /**

@@ -17,7 +17,10 @@ public interface ShardHost {
     return now().micros();
   }
 
-  /** The time for what reads leave out as expired. It may lag behind {@link #now}. */
+  /**
+   * The time for what reads leave out as expired. It may lag behind {@link #now}, and may go back.
+   * It must never be ahead, since what it hides is gone for good.
+   */
   default ClusterInstant expiry() {
     return now();
   }
@@ -40,6 +43,9 @@ public interface ShardHost {
    * it must {@linkplain Shard#abandon abandon} the shard.
    */
   void log(Edit edit);
+
+  /** Sends the queued edits, for one that no request has made. */
+  default void commitLog() {}
 
   /**
    * Queues a change for the coordinator, which must record them in this order. The shard already

@@ -61,7 +61,7 @@ final class ShardLoader {
             .map(
                 rebuilt ->
                     new WalBackedEdits(
-                        rebuilt, opening, files.sievesAsOfNow(CompactionScope.SCATTERED)))
+                        rebuilt, opening, files.filtersAsOfNow(CompactionScope.SCATTERED)))
             .orElse(null);
     var replay = new WalReplay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
     Sequence filed =

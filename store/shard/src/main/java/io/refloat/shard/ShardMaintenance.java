@@ -179,6 +179,7 @@ final class ShardMaintenance {
 
   private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
+    writes.horizons().raiseToAgreedTime();
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));

@@ -28,15 +28,15 @@ final class WalBackedEdits {
   private final WalBackedFiles rebuilt;
   private final Epoch epoch;
   private final KeyRange range;
-  private final Supplier<CompactionFilter> sieves;
+  private final Supplier<CompactionFilter> filters;
   private final List<SortedFile> files = new ArrayList<>();
 
-  /** All of the {@code sieves} must keep the same cells. */
-  WalBackedEdits(WalBackedFiles rebuilt, OpenSpec opening, Supplier<CompactionFilter> sieves) {
+  /** All of the {@code filters} must keep the same cells. */
+  WalBackedEdits(WalBackedFiles rebuilt, OpenSpec opening, Supplier<CompactionFilter> filters) {
     this.rebuilt = rebuilt;
     this.epoch = opening.epoch();
     this.range = opening.range();
-    this.sieves = sieves;
+    this.filters = filters;
   }
 
   /**
@@ -72,12 +72,12 @@ final class WalBackedEdits {
   }
 
   private void write(ReplayedMemtable table, SortedFileWriter writer) {
-    CompactionFilter sieve = sieves.get();
+    CompactionFilter filter = filters.get();
     var cells =
         new MergedCursor(
             List.of(table.cursor(Long.MAX_VALUE)), StoredCell.beforeRow(range.start()));
     for (StoredCell cell = cells.current(); cell != null; cells.next(), cell = cells.current()) {
-      if (sieve.keeps(cell)) {
+      if (filter.keeps(cell)) {
         writer.add(cell);
       }
     }

@@ -2,8 +2,8 @@ package io.refloat.shard;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.compaction.CompactionScope;
-import io.refloat.shard.edit.EditHeader;
 import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.edit.HistoryEntry;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memtable.Memtable;
 import io.refloat.shard.memtable.ReplayedMemtable;
@@ -49,7 +49,7 @@ final class WalReplay {
   private final long memoryBytes;
   private final long tableBytes;
   private final BooleanSupplier cancelled;
-  private final List<EditHeader> receipts = new ArrayList<>();
+  private final List<HistoryEntry> receipts = new ArrayList<>();
   private final List<Memtable> kept = new ArrayList<>();
   private ReplayedMemtable.Builder building = new ReplayedMemtable.Builder();
   private long keptBytes;

@@ -3,22 +3,28 @@ package io.refloat.shard;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.dedup.DedupTable;
 import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.edit.HistoryEntry;
+import io.refloat.shard.edit.HorizonEdit;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard must know of its past besides its cells: the outcomes of changes, and the timestamps
- * that it has picked. Not thread-safe.
+ * What a shard must know of its past besides its cells: the outcomes of changes, the timestamps
+ * that it has picked, and its horizons. Not thread-safe.
  */
 final class WriteHistory {
   private final DedupTable retries;
   private long pickedTimestamp = -1;
+  private Horizons horizons = Horizons.NONE;
 
   WriteHistory(long retryMemoryBytes) {
     retries = new DedupTable(retryMemoryBytes);
@@ -45,21 +51,30 @@ final class WriteHistory {
   void absorb(WriteHistorySnapshot checkpoint) {
     retries.absorb(checkpoint.retryMemory());
     pickedTimestamp = Math.max(pickedTimestamp, checkpoint.pickedTimestamp());
+    horizons = horizons.plus(checkpoint.horizons());
   }
 
-  void add(EditHeader receipt) {
-    retries.remember(receipt.id(), receipt.outcome());
-    pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+  void add(HistoryEntry entry) {
+    switch (entry) {
+      case EditHeader receipt -> {
+        retries.remember(receipt.id(), receipt.outcome());
+        pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+      }
+      case HorizonEdit(Horizons logged) -> horizons = horizons.plus(logged);
+    }
   }
 
   /**
    * Like adding each, but far quicker: nearly every outcome is one that a later receipt of its
    * client says will never be asked about.
    */
-  void addAll(List<EditHeader> receipts) {
+  void addAll(List<HistoryEntry> receipts) {
     List<EditHeader> unfinished = new ArrayList<>();
     for (int i = receipts.size() - 1; i >= 0; i--) {
-      EditHeader receipt = receipts.get(i);
+      if (!(receipts.get(i) instanceof EditHeader receipt)) {
+        add(receipts.get(i));
+        continue;
+      }
       pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
       if (!retries.noteIfFinished(receipt.id())) {
         unfinished.add(receipt);
@@ -73,7 +88,17 @@ final class WriteHistory {
     return retries.recall(id);
   }
 
-  long horizon() {
+  Horizons horizons() {
+    return horizons;
+  }
+
+  /** Forgets the horizons of rows that other shards have, and of dropped families. */
+  void clipHorizons(KeyRange range, Schema schema) {
+    horizons = horizons.within(range).only(it -> schema.withId(it.family()) != null);
+  }
+
+  /** As {@link DedupTable#horizon}. */
+  long dedupHorizon() {
     return retries.horizon();
   }
 
@@ -87,7 +112,7 @@ final class WriteHistory {
   }
 
   WriteHistorySnapshot checkpoint(Sequence asOf) {
-    return new WriteHistorySnapshot(asOf, pickedTimestamp, retries.encode());
+    return new WriteHistorySnapshot(asOf, pickedTimestamp, retries.encode(), horizons);
   }
 
   void shrinkTo(long bytes) {

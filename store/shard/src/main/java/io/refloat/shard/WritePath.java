@@ -2,10 +2,12 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.EditBuilder;
 import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.edit.HistoryEntry;
+import io.refloat.shard.edit.HorizonEdit;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.memtable.SkipListMemtable;
@@ -13,7 +15,6 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Schema;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
@@ -37,7 +38,7 @@ final class WritePath {
 
   /** Asked under the lock. */
   private interface Source {
-    ReadSet premises(Schema schema, ClusterInstant now);
+    ReadSet readSet(Expiry expiry);
   }
 
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
@@ -51,6 +52,7 @@ final class WritePath {
   private final ReadPath contents;
   private final InFlightEdits inFlight;
   private final ReadSet.Reader reader;
+  private final HorizonKeeper horizons;
 
   // The lock guards the rest. What is volatile is also read without it.
   private final Lock lock = new ReentrantLock();
@@ -76,6 +78,12 @@ final class WritePath {
     this.reader = new ReadSet.Reader(contents, this::lastCounter);
     this.history = history;
     this.retryMemoryBytes = history.heapBytes();
+    history.clipHorizons(opening.range(), host.schema());
+    this.horizons = new HorizonKeeper(host, opening, history.horizons(), lock, new HorizonEdits());
+  }
+
+  HorizonKeeper horizons() {
+    return horizons;
   }
 
   /**
@@ -86,11 +94,11 @@ final class WritePath {
    */
   CompletableFuture<Outcome> write(Change change, ReadScope scope) {
     Source underLock =
-        (schema, now) -> {
+        expiry -> {
           if (claims.isClaimed(change.row())) {
             throw ReadScope.wouldWait();
           }
-          return reader.read(change, schema, now, scope);
+          return reader.read(change, expiry, scope);
         };
     if (!scope.mayWait()) {
       return writeUnderLock(change, underLock);
@@ -122,24 +130,24 @@ final class WritePath {
 
   private Source readWithoutLock(Change change, long lookAheadBytes, ReadScope scope) {
     try {
-      ReadSet.Early read =
-          reader.readEarly(change, host.schema(), host.expiry(), lookAheadBytes, scope);
-      return (schema, now) -> {
-        ReadSet premises = read.at(schema, now);
-        if (premises == null) {
+      ReadSet.Early early = reader.readEarly(change, horizons.expiry(), lookAheadBytes, scope);
+      horizons.cover(early.read().expiry());
+      return expiry -> {
+        ReadSet present = early.at(expiry);
+        if (present == null) {
           throw ReadScope.wouldWait();
         }
-        return premises;
+        return present;
       };
     } catch (InvalidRequestException e) {
       // It is told under the lock, where a retry gets its first outcome instead.
-      return (_, _) -> {
+      return _ -> {
         throw e;
       };
     }
   }
 
-  /** Null, with nothing changed, if the premises cannot be had at once. */
+  /** Null, with nothing changed, if the read set cannot be had at once. */
   private @Nullable CompletableFuture<Outcome> tryToWrite(
       Change change, Source source, ReadScope scope) {
     // It may have waited long, and a sender that has given up may have written something newer.
@@ -172,7 +180,7 @@ final class WritePath {
       }
       if (known instanceof Outcome.Decided) {
         // The first attempt may be in flight. It is durable once the newest edit is.
-        return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);
+        return onceDurable(known);
       }
       return known != null ? CompletableFuture.completedFuture(known) : log(change, source);
     } catch (InvalidRequestException e) {
@@ -201,7 +209,8 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp() > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.horizon() + 1)) {
+    if (id.stamp()
+        > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.dedupHorizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
     if (!opening.range().contains(change.row())) {
@@ -210,31 +219,42 @@ final class WritePath {
   }
 
   private CompletableFuture<Outcome> log(Change change, Source source) {
-    Schema schema = host.schema();
-    ClusterInstant now = host.expiry();
-    ReadSet premises = source.premises(schema, now);
+    // In this order, so that a step back is noticed before any put with a timestamp from after it.
     long timestamp = history.nextTimestamp(host.stampMicros());
-    var draft =
-        new EditBuilder(
-            change,
-            schema,
-            premises.newest(),
-            premises.selected(),
-            premises.picked(),
-            now,
-            timestamp);
-    long counter = lastCounter + 1;
-    byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
+    Expiry expiry = horizons.expiry();
+    ReadSet read = source.readSet(expiry);
+    var builder =
+        new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
+    horizons.cover(expiry);
+    byte[] bytes = builder.encode(nextSequence());
+    boolean putsExpiredCells = horizons.notePuts(builder);
+    Outcome.Decided outcome = builder.outcome();
+    append(bytes, new EditHeader(change.id(), outcome, timestamp), outcome);
+    if (putsExpiredCells) {
+      var _ = horizons.tryToCover(expiry); // an increment may have passed over one of them
+    }
+    return onceDurable(outcome);
+  }
 
+  /** Waits for every edit so far. */
+  private CompletableFuture<Outcome> onceDurable(Outcome outcome) {
+    return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? outcome : last);
+  }
+
+  private Sequence nextSequence() {
+    return new Sequence(opening.epoch().value(), lastCounter + 1);
+  }
+
+  private void append(byte[] bytes, HistoryEntry entry, Outcome.Decided outcome) {
+    long counter = lastCounter + 1;
     contents.current().live().add(bytes);
-    history.add(new EditHeader(change.id(), draft.outcome(), timestamp));
+    history.add(entry);
     retryMemoryBytes = history.heapBytes();
     lastCounter = counter;
-    var edit = new Edit(inFlight, counter, bytes, draft.outcome());
+    var edit = new Edit(inFlight, counter, bytes, outcome);
     lastEdit = edit.outcome();
     inFlight.add(edit);
     host.log(edit);
-    return edit.outcome().copy();
   }
 
   /**
@@ -307,5 +327,23 @@ final class WritePath {
 
   long retryMemoryBytes() {
     return retryMemoryBytes;
+  }
+
+  private final class HorizonEdits implements HorizonKeeper.Edits {
+    @Override
+    public boolean isStopped() {
+      return stopped || inFlight.isAbandoned();
+    }
+
+    @Override
+    public Sequence next() {
+      return nextSequence();
+    }
+
+    @Override
+    public CompletableFuture<Outcome> log(HorizonEdit edit) {
+      append(edit.encode(next()), edit, new Outcome.Applied(List.of()));
+      return lastEdit;
+    }
   }
 }

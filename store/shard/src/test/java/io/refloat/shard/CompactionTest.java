@@ -14,6 +14,7 @@ import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionFilter;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
@@ -118,7 +119,8 @@ class CompactionTest {
     assertThat(CompactionScope.of(files.subList(0, 2), files))
         .isEqualTo(CompactionScope.FROM_THE_START);
     var sieve =
-        new CompactionFilter(cluster.schema(), ClusterInstant.at(0), CompactionScope.SCATTERED);
+        new CompactionFilter(
+            cluster.schema(), ClusterInstant.at(0), Horizons.NONE, CompactionScope.SCATTERED);
     var scope = ReadScope.waiting(MemoryMeter.unlimited(cluster.context().budget(), Use.READ));
     var cells =
         new MergedCursor(

@@ -3,7 +3,6 @@ package io.refloat.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.NaiveTable;
 import io.refloat.shard.fixture.RandomRequests;
@@ -25,7 +24,6 @@ import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.memory.Faults;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -180,9 +178,7 @@ class ModelTest {
       Change change = requests.change(newId());
       HostedShard shard = shardOf(change.row());
       CompletableFuture<Outcome> outcome = shard.shard().write(change);
-      var edit = new EditScanner(ByteBuffer.wrap(shard.inFlight().getLast().bytes()));
-      edit.next();
-      long picked = edit.read(_ -> {}).pickedTimestamp();
+      long picked = shard.lastPickedTimestamp();
       assertThat(picked).isGreaterThanOrEqualTo(cluster.wallMicros());
       assertThat(picked).isGreaterThan(lastPicked.getOrDefault(change.row(), 0L));
       lastPicked.put(change.row(), picked);

@@ -379,6 +379,11 @@ public final class HostedShard {
     }
 
     @Override
+    public void commitLog() {
+      host.log().commitOnTheBeat();
+    }
+
+    @Override
     public void filesChanged(FileChange change) {
       ledger.written(change);
       var report = new CompletableFuture<Boolean>();

@@ -153,6 +153,7 @@ public final class MaintenanceScheduler {
         compactions.startDue(sights, busy);
       }
       sights.forEach(sight -> sight.shard().reportCompactions());
+      sights.forEach(sight -> sight.shard().watchTime());
       retryBudget.enforce(sights.stream().map(ShardSample::shard).toList());
       sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
       host.flushWanted().await(LOOK_EVERY);

@@ -16,8 +16,10 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -52,11 +54,37 @@ public final class ReadHandler {
     return new ScanPage(request);
   }
 
+  /** An answer that leaves out expired cells, and may be given once their horizon is durable. */
+  private record AfterHorizon<A>(A answer, CompletableFuture<Boolean> durable)
+      implements Supplier<A> {
+    @Override
+    public A get() {
+      return answer;
+    }
+  }
+
+  private static <A> Supplier<A> begun(A answer, ReadScope scope) {
+    CompletableFuture<Boolean> horizon = scope.horizon();
+    return horizon == null ? () -> answer : new AfterHorizon<>(answer, horizon);
+  }
+
   /** The answers, which have been read already, if the lease holds from now on. May wait. */
   private <A> List<A> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf, A notHere) {
     List<A> answers = read.stream().map(Supplier::get).toList();
     boolean needsLease = answers.stream().map(refusalOf).anyMatch(ReadHandler::isFinal);
-    return !needsLease || lease.confirm() ? answers : Collections.nCopies(answers.size(), notHere);
+    return !needsLease || mayAnswer(read) ? answers : Collections.nCopies(answers.size(), notHere);
+  }
+
+  private <A> boolean mayAnswer(List<Supplier<A>> read) {
+    var awaited = new ArrayList<CompletableFuture<Boolean>>();
+    for (Supplier<A> answer : read) {
+      if (answer instanceof AfterHorizon<A> it && !it.durable().getNow(false)) {
+        awaited.add(it.durable());
+      }
+    }
+    return awaited.isEmpty()
+        ? lease.confirm()
+        : lease.confirmByAppend() && awaited.stream().allMatch(CompletableFuture::join);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
@@ -162,8 +190,7 @@ public final class ReadHandler {
 
     @Override
     public Supplier<Got> begin(int index, ReadScope scope) {
-      Got got = get(gets.get(index), scope);
-      return () -> got;
+      return begun(get(gets.get(index), scope), scope);
     }
 
     @Override
@@ -216,8 +243,7 @@ public final class ReadHandler {
 
     @Override
     public Supplier<ScanReply> begin(int index, ReadScope scope) {
-      ScanReply page = page(request, scope);
-      return () -> page;
+      return begun(page(request, scope), scope);
     }
 
     @Override

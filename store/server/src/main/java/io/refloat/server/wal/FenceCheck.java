@@ -63,7 +63,8 @@ final class FenceCheck {
         .thenRun(this::beginNext);
   }
 
-  private CompletableFuture<Boolean> append() {
+  /** The same by an append, which also takes the edits that are queued. */
+  CompletableFuture<Boolean> append() {
     return space.get().level() == StorageSpace.Level.EXHAUSTED
         ? lifetime.endsWithin(GAP_WHEN_EXHAUSTED).thenCompose(_ -> log.commitCounted())
         : log.commitCounted();

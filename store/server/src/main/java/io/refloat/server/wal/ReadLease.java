@@ -52,4 +52,9 @@ public final class ReadLease {
     }
     return !lifetime.isOver();
   }
+
+  /** The same for a read that has queued an edit, so that one trip to storage serves for both. */
+  public boolean confirmByAppend() {
+    return confirmations.append().join();
+  }
 }

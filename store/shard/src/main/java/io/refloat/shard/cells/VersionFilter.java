@@ -1,10 +1,10 @@
 package io.refloat.shard.cells;
 
-import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FormerLimits;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Applies a family's limits to the puts of one column that no tombstone hides, shown in their
@@ -14,11 +14,12 @@ import java.util.List;
  * the limit is raised. So the family's life is taken as a row of <em>periods</em>, one for each of
  * its former limits and one for the present. A put must get through the period in which it was
  * written and every later one. In each, it is compared only with the versions that were there too.
+ *
+ * <p>The present limit on age depends on the time, and is left to the caller.
  */
 public final class VersionFilter {
   private final FamilySpec family;
   private final List<FormerLimits> former;
-  private final long oldestKept;
 
   /** For each period, how many versions with higher timestamps it ended with. */
   private final int[] ahead;
@@ -26,11 +27,9 @@ public final class VersionFilter {
   private long lastTimestamp;
   private int lastPeriod;
 
-  /** The present limit on age is applied as at {@code now}. */
-  public VersionFilter(FamilySpec family, ClusterInstant now) {
+  public VersionFilter(FamilySpec family) {
     this.family = family;
     former = family.former();
-    oldestKept = family.oldestKept(now);
     ahead = new int[former.size() + 1];
     beginColumn();
   }
@@ -79,15 +78,25 @@ public final class VersionFilter {
     return true;
   }
 
+  /** Whether a limit on age that has ended hid the put. This does not count as showing it. */
+  public boolean expiredFormerly(StoredCell put) {
+    return IntStream.range(periodOf(put), former.size()).anyMatch(it -> hasExpired(put, it));
+  }
+
   /** Returns the period in which the put was replaced, or one past the last if it never was. */
   private int enter(StoredCell put) {
     int replacedIn = put.timestamp() == lastTimestamp ? lastPeriod : ahead.length;
     lastTimestamp = put.timestamp();
-    lastPeriod = former.size();
-    while (lastPeriod > 0 && put.limitsVersion() <= former.get(lastPeriod - 1).version()) {
-      lastPeriod--;
-    }
+    lastPeriod = periodOf(put);
     return replacedIn;
+  }
+
+  private int periodOf(StoredCell put) {
+    int period = former.size();
+    while (period > 0 && put.limitsVersion() <= former.get(period - 1).version()) {
+      period--;
+    }
+    return period;
   }
 
   private boolean isFull(int period) {
@@ -96,7 +105,8 @@ public final class VersionFilter {
   }
 
   private boolean hasExpired(StoredCell put, int period) {
-    return put.timestamp()
-        < (period < former.size() ? former.get(period).oldestKeptMicros() : oldestKept);
+    return period < former.size()
+        && !former.get(period).ending()
+        && put.timestamp() < former.get(period).oldestKeptMicros();
   }
 }

@@ -5,6 +5,7 @@ import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.VersionFilter;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Schema;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class CompactionFilter {
   private final Schema schema;
   private final ClusterInstant agreed;
+  private final Horizons horizons;
   private final CompactionScope reach;
 
   private final StoredCell previous = new StoredCell();
@@ -20,19 +22,23 @@ public final class CompactionFilter {
   /** Null in a family that has been dropped. */
   private @Nullable VersionFilter versions;
 
+  private long oldestKept;
   private Sequence rowDeleted = Sequence.FIRST;
   private Sequence familyDeleted = Sequence.FIRST;
   private Sequence columnDeleted = Sequence.FIRST;
 
   /**
-   * Makes a sieve for one rewrite.
+   * Makes a filter for one rewrite.
    *
    * @param schema at least as new as every cell, or a new family would pass for dropped
-   * @param agreed a time that has certainly passed: what had expired by then is dropped
+   * @param agreed a time that has certainly passed
+   * @param horizons durable ones. What they hide is dropped if it had expired by the agreed time
    */
-  public CompactionFilter(Schema schema, ClusterInstant agreed, CompactionScope reach) {
+  public CompactionFilter(
+      Schema schema, ClusterInstant agreed, Horizons horizons, CompactionScope reach) {
     this.schema = schema;
     this.agreed = agreed;
+    this.horizons = horizons;
     this.reach = reach;
   }
 
@@ -49,7 +55,8 @@ public final class CompactionFilter {
     }
     if (otherFamily) {
       FamilySpec family = schema.withId(cell.family());
-      versions = family == null ? null : new VersionFilter(family, agreed);
+      versions = family == null ? null : new VersionFilter(family);
+      oldestKept = family == null ? 0 : family.oldestKept(agreed);
     }
     if (newRow || otherFamily) {
       familyDeleted = rowDeleted;
@@ -66,6 +73,10 @@ public final class CompactionFilter {
   private boolean keepsVersion(StoredCell cell) {
     if (versions == null || cell.sequence().isBefore(columnDeleted)) {
       return false;
+    }
+    if (horizons.hide(cell)) {
+      // A row that is being read in pieces may need it until then.
+      return cell.timestamp() >= oldestKept && !versions.expiredFormerly(cell);
     }
     return reach == CompactionScope.FROM_THE_START
         ? versions.isVisible(cell)

@@ -3,6 +3,8 @@ package io.refloat.shard.edit;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.expiry.Expiry;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
@@ -15,8 +17,10 @@ import io.refloat.shard.model.Schema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class EditBuilder {
   private final Change change;
   private final Schema schema;
-  private final ClusterInstant now;
+  private final Expiry expiry;
   private final long pickedTimestamp;
   private final NavigableSet<NewCell> cells = new TreeSet<>(NewCell.ORDER);
 
@@ -52,7 +56,13 @@ public final class EditBuilder {
       List<ResultCell> newest,
       ClusterInstant now,
       long pickedTimestamp) {
-    this(change, schema, newest, List.of(), List.of(), now, pickedTimestamp);
+    this(
+        change,
+        new Expiry(schema, now, Horizons.NONE),
+        newest,
+        List.of(),
+        List.of(),
+        pickedTimestamp);
   }
 
   /**
@@ -66,15 +76,14 @@ public final class EditBuilder {
    */
   public EditBuilder(
       Change change,
-      Schema schema,
+      Expiry expiry,
       List<ResultCell> newest,
       List<ResultCell> selected,
       List<ResultCell> pickedVersions,
-      ClusterInstant now,
       long pickedTimestamp) {
     this.change = change;
-    this.schema = schema;
-    this.now = now;
+    this.schema = expiry.schema();
+    this.expiry = expiry;
     this.pickedTimestamp = schema.roundedDown(pickedTimestamp);
     for (ResultCell cell : newest) {
       stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
@@ -112,6 +121,18 @@ public final class EditBuilder {
 
   public Outcome.Decided outcome() {
     return outcome;
+  }
+
+  /** The lowest timestamp that it puts in each family, by id, where that is below the limit. */
+  public Map<Integer, Long> lowestPutsBelow(Map<Integer, Long> limits) {
+    Map<Integer, Long> lowest = new HashMap<>();
+    for (NewCell cell : cells) {
+      if (cell.kind() == CellType.PUT
+          && cell.timestamp() < limits.getOrDefault(cell.family(), 0L)) {
+        lowest.merge(cell.family(), cell.timestamp(), Math::min);
+      }
+    }
+    return lowest;
   }
 
   /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
@@ -228,7 +249,7 @@ public final class EditBuilder {
   /** The column's newest version, as the mutations so far have left it. */
   private @Nullable NewCell newest(Column column) {
     NewCell beforeVersions = tombstone(column);
-    long lowest = schema.named(column.family()).oldestKept(now);
+    long lowest = 0;
     NewCell newest = null;
     for (NavigableSet<NewCell> set : List.of(stored, cells)) {
       NewCell first = set.higher(beforeVersions);
@@ -237,7 +258,9 @@ public final class EditBuilder {
         lowest = first.timestamp();
       }
     }
-    return newest;
+    return newest == null || expiry.hidesByTime(schema.named(column.family()), lowest)
+        ? null
+        : newest;
   }
 
   private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {

@@ -6,10 +6,12 @@ import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.dedup.OutcomeFormat;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * The layout of an edit. Each cell says how far back its edit's body begins, so that one position
@@ -17,7 +19,8 @@ import java.util.Collection;
  *
  * <pre>
  * edit    = size of body, CRC32C of body, body
- * body    = format, row, epoch, counter, picked timestamp, receipt, cell...
+ * body    = format 1, row, epoch, counter, picked timestamp, receipt, cell...
+ *         | format 2, empty row, epoch, counter, horizons
  * receipt = client, number, number - finished below, stamp, outcome
  * cell    = distance from the body, tag, family + 1, qualifier, timestamp if not the picked,
  *           limits version if not 0, value
@@ -25,6 +28,7 @@ import java.util.Collection;
  */
 public final class EditFormat {
   static final int FORMAT = 1;
+  static final int HORIZON_FORMAT = 2;
 
   private static final int OWN_TIMESTAMP = 4;
   private static final int USUAL_OVERHEAD = 64;
@@ -35,10 +39,7 @@ public final class EditFormat {
   static byte[] encode(
       byte[] row, Sequence sequence, EditHeader receipt, Collection<NewCell> cells) {
     var head = new ByteWriter(USUAL_OVERHEAD + row.length + CELL_OVERHEAD * cells.size());
-    head.writeByte(FORMAT);
-    head.writeSized(row, 0, row.length);
-    head.writeVarLong(sequence.epoch());
-    head.writeVarLong(sequence.counter());
+    writeStart(head, FORMAT, row, sequence);
     writeReceipt(head, receipt);
     // The values are left out at first, so that each is copied once, into an array of the exact
     // size.
@@ -51,6 +52,20 @@ public final class EditFormat {
       valueBytes += cell.value().length;
     }
     return frame(head, valuesAt, cells, head.size() + valueBytes);
+  }
+
+  static byte[] encode(Sequence sequence, Horizons horizons) {
+    var body = new ByteWriter(USUAL_OVERHEAD);
+    writeStart(body, HORIZON_FORMAT, new byte[0], sequence);
+    horizons.writeTo(body);
+    return frame(body, new int[0], List.of(), body.size());
+  }
+
+  private static void writeStart(ByteWriter out, int format, byte[] row, Sequence sequence) {
+    out.writeByte(format);
+    out.writeSized(row, 0, row.length);
+    out.writeVarLong(sequence.epoch());
+    out.writeVarLong(sequence.counter());
   }
 
   private static byte[] frame(

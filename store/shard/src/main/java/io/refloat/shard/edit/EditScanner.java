@@ -1,6 +1,7 @@
 package io.refloat.shard.edit;
 
 import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ public final class EditScanner {
   private int receiptFrom;
   private long epoch;
   private long counter;
+  private boolean isHorizon;
 
   /** Walks the remaining bytes of an array-backed buffer, whose position it leaves alone. */
   public EditScanner(ByteBuffer edits) {
@@ -67,7 +69,8 @@ public final class EditScanner {
     }
     body.moveTo(bodyFrom, bodyFrom + size);
     int format = body.readByte();
-    if (format != EditFormat.FORMAT) {
+    isHorizon = format == EditFormat.HORIZON_FORMAT;
+    if (format != EditFormat.FORMAT && !isHorizon) {
       throw new CorruptDataException("an edit has the unknown format " + format);
     }
     rowFrom = body.skip(body.readVarInt());
@@ -84,6 +87,11 @@ public final class EditScanner {
 
   public long counter() {
     return counter;
+  }
+
+  /** Whether it is a {@link HorizonEdit}, whose row means nothing. */
+  public boolean isHorizon() {
+    return isHorizon;
   }
 
   /** The edit is the {@link #length} bytes from {@link #offset} in this array. */
@@ -109,8 +117,11 @@ public final class EditScanner {
   }
 
   /** Gives the position in {@link #array} of each of the edit's cells, and returns the rest. */
-  public EditHeader read(IntConsumer cells) {
+  public HistoryEntry read(IntConsumer cells) {
     body.moveTo(receiptFrom, edits.position());
+    if (isHorizon) {
+      return new HorizonEdit(Horizons.readFrom(body));
+    }
     EditHeader receipt = EditFormat.readReceipt(body);
     while (body.remaining() > 0) {
       int position = body.position();

@@ -14,7 +14,7 @@ import java.util.List;
  */
 record Footer(
     BlockHandle topIndex,
-    BlockHandle retryMemory,
+    BlockHandle history,
     Sequence oldest,
     Sequence newest,
     Sequence checkpointAsOf,
@@ -32,7 +32,7 @@ record Footer(
   byte[] encode() {
     var out = new ByteWriter(BYTES);
     topIndex.writeTo(out);
-    retryMemory.writeTo(out);
+    history.writeTo(out);
     for (Sequence sequence : List.of(oldest, newest, checkpointAsOf)) {
       out.writeLong(sequence.epoch());
       out.writeLong(sequence.counter());

@@ -53,6 +53,7 @@ public final class ReadScope {
 
   // The reading thread's own.
   private long moves;
+  private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
   private @Nullable Map<Place, byte[]> pinned;
@@ -160,6 +161,16 @@ public final class ReadScope {
     dropBlocks();
     meter.trim();
     meter.await(other);
+  }
+
+  /** The result leaves out expired cells, and is good only if this becomes true. */
+  public void dependOnHorizon(CompletableFuture<Boolean> durable) {
+    horizon = durable;
+  }
+
+  /** What the last result {@linkplain #dependOnHorizon depends on}, if anything. */
+  public @Nullable CompletableFuture<Boolean> horizon() {
+    return horizon;
   }
 
   /** Counts a cell that is about to be copied into the result. */

@@ -141,16 +141,16 @@ public final class SalvagedCells {
   public Iterator<WriteHistorySnapshot> checkpoints(Predicate<Sequence> asOf) {
     return endings.stream()
         .filter(it -> asOf.test(it.footer.checkpointAsOf()))
-        .filter(it -> isSound(it.offset - it.footer.retryMemory().length(), it.offset))
+        .filter(it -> isSound(it.offset - it.footer.history().length(), it.offset))
         .map(this::checkpointOf)
         .iterator();
   }
 
   private WriteHistorySnapshot checkpointOf(Ending ending) {
     Footer footer = ending.footer;
-    int length = footer.retryMemory().length();
-    byte[] retryMemory = load(new BlockHandle(ending.offset - length, length));
-    return new WriteHistorySnapshot(footer.checkpointAsOf(), footer.pickedTimestamp(), retryMemory);
+    int length = footer.history().length();
+    return WriteHistorySnapshot.decode(
+        footer, load(new BlockHandle(ending.offset - length, length)));
   }
 
   /** The wanted cells. A sorted file gives at most one cursor, and a file of runs one for each. */

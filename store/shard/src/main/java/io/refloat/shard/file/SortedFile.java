@@ -142,7 +142,7 @@ public final class SortedFile {
 
   /** The size of the checkpoint as it is stored. */
   public int checkpointBytes() {
-    return footer.retryMemory().length();
+    return footer.history().length();
   }
 
   public WriteHistorySnapshot readCheckpoint() {
@@ -150,8 +150,7 @@ public final class SortedFile {
   }
 
   private WriteHistorySnapshot readCheckpoint(ReadAhead source) {
-    byte[] retryMemory = load(footer.retryMemory(), source);
-    return new WriteHistorySnapshot(footer.checkpointAsOf(), footer.pickedTimestamp(), retryMemory);
+    return WriteHistorySnapshot.decode(footer, load(footer.history(), source));
   }
 
   /** False if the file certainly has nothing for the row of {@code beforeRow}. */

@@ -74,7 +74,7 @@ public final class SortedFileWriter {
     footer =
         new Footer(
             write(levels.getLast().finish()),
-            write(checkpoint.retryMemory()),
+            write(checkpoint.encodeBlock()),
             oldest,
             newest,
             checkpoint.asOf(),

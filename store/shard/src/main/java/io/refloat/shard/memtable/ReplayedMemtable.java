@@ -3,8 +3,8 @@ package io.refloat.shard.memtable;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.edit.EditHeader;
 import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.edit.HistoryEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class ReplayedMemtable implements Memtable {
 
     /** Adds the scanner's current edit. */
     @SuppressWarnings("ReferenceEquality") // the very same array, not one with equal bytes
-    public EditHeader add(EditScanner edit) {
+    public HistoryEntry add(EditScanner edit) {
       if (lastChunk != edit.array()) {
         lastChunk = edit.array();
         chunks.add(lastChunk);

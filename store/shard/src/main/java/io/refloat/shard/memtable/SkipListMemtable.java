@@ -5,8 +5,8 @@ import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.edit.EditFormat;
-import io.refloat.shard.edit.EditHeader;
 import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.edit.HistoryEntry;
 import io.refloat.shard.model.Epoch;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -46,7 +46,7 @@ public final class SkipListMemtable implements Memtable {
   }
 
   /** Goes through the edits in order. For a table that takes no more. */
-  public void forEachReceipt(Consumer<EditHeader> action) {
+  public void forEachReceipt(Consumer<HistoryEntry> action) {
     for (int chunk = 0; chunk <= arena.lastChunk(); chunk++) {
       var edits = new EditScanner(arena.filled(chunk));
       while (edits.next()) {

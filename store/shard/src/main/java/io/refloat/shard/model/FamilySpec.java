@@ -26,8 +26,14 @@ public record FamilySpec(
     return former.isEmpty() ? 0 : former.getLast().version() + (former.getLast().ending() ? 0 : 1);
   }
 
-  /** The lowest timestamp that has not expired at {@code now}. */
+  /**
+   * The lowest timestamp that has not expired at {@code now}. A limit that is still ending applies
+   * to every put, and another server may end it earlier, so it counts as a present one.
+   */
   public long oldestKept(ClusterInstant now) {
-    return maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
+    long present = maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
+    return former.isEmpty() || !former.getLast().ending()
+        ? present
+        : Math.max(present, former.getLast().oldestKeptMicros());
   }
 }

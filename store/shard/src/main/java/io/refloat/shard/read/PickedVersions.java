@@ -1,12 +1,12 @@
 package io.refloat.shard.read;
 
-import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.VersionFilter;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
@@ -44,13 +44,15 @@ public final class PickedVersions {
   private final SortedSet<Wanted> wanted = new TreeSet<>(STORED_ORDER);
 
   private final Schema schema;
+  private final Expiry expiry;
   private boolean underFormerLimits;
 
   /** Whether versions that clients stamped are wanted too. */
   private boolean ofAny;
 
-  public PickedVersions(Change change, Schema schema) {
-    this.schema = schema;
+  public PickedVersions(Change change, Expiry expiry) {
+    this.schema = expiry.schema();
+    this.expiry = expiry;
     for (Mutation mutation : change.mutations()) {
       if (mutation instanceof Mutation.PutInPlace put && put.timestampMicros() >= 0) {
         int family = schema.named(put.column().family()).id();
@@ -67,7 +69,7 @@ public final class PickedVersions {
 
   /** The cells have no values. */
   public List<ResultCell> read(List<CellCursor> sources, StoredCell row, ReadScope scope) {
-    return read(new Search(new MergedCursor(sources, row), scope, null), row);
+    return read(new Search(new MergedCursor(sources, row), scope, false), row);
   }
 
   /** Whether {@link #read} has found a version that a former limit may have hidden. */
@@ -76,9 +78,8 @@ public final class PickedVersions {
   }
 
   /** Those of the versions that a read would show. It passes all that are newer in the column. */
-  public List<ResultCell> walk(
-      List<CellCursor> sources, StoredCell row, ClusterInstant now, ReadScope scope) {
-    return read(new Search(new MergedCursor(sources, row), scope, now), row);
+  public List<ResultCell> walk(List<CellCursor> sources, StoredCell row, ReadScope scope) {
+    return read(new Search(new MergedCursor(sources, row), scope, true), row);
   }
 
   private List<ResultCell> read(Search search, StoredCell row) {
@@ -109,12 +110,12 @@ public final class PickedVersions {
     private final MergedCursor cursor;
     private final ReadScope scope;
     private final List<ResultCell> found = new ArrayList<>();
-    private final @Nullable ClusterInstant walkAt;
+    private final boolean walks;
     private @Nullable VersionFilter limits;
     private long movesNoted;
 
-    Search(MergedCursor cursor, ReadScope scope, @Nullable ClusterInstant walkAt) {
-      this.walkAt = walkAt;
+    Search(MergedCursor cursor, ReadScope scope, boolean walks) {
+      this.walks = walks;
       this.cursor = cursor;
       this.scope = scope;
     }
@@ -128,8 +129,8 @@ public final class PickedVersions {
     }
 
     void beginColumn(StoredCell column, Wanted first) {
-      if (walkAt != null) {
-        limits = new VersionFilter(familyOf(first), walkAt);
+      if (walks) {
+        limits = new VersionFilter(familyOf(first));
         seek(column.beforeVersion(Long.MAX_VALUE));
       }
     }
@@ -144,7 +145,7 @@ public final class PickedVersions {
       List<FormerLimits> former = familyOf(milli).former();
       StoredCell cell = seek(column.beforeVersion(milli.last));
       while (cell != null && cell.compareTo(end) < 0) {
-        if ((ofAny || cell.isPicked()) && !cell.sequence().isBefore(deleted)) {
+        if ((ofAny || cell.isPicked()) && !isGone(cell, deleted)) {
           underFormerLimits |=
               !former.isEmpty() && cell.limitsVersion() <= former.getLast().version();
           add(milli, cell);
@@ -156,7 +157,7 @@ public final class PickedVersions {
     private void walkTo(StoredCell end, Wanted milli, Sequence deleted, VersionFilter filter) {
       StoredCell cell;
       while ((cell = current()) != null && cell.compareTo(end) < 0 && !filter.isExhausted()) {
-        if (!cell.sequence().isBefore(deleted)
+        if (!isGone(cell, deleted)
             && filter.isVisible(cell)
             && (ofAny || cell.isPicked())
             && cell.timestamp() <= milli.last) {
@@ -164,6 +165,10 @@ public final class PickedVersions {
         }
         cursor.next();
       }
+    }
+
+    private boolean isGone(StoredCell put, Sequence deleted) {
+      return put.sequence().isBefore(deleted) || expiry.hidesByHorizon(put);
     }
 
     private FamilySpec familyOf(Wanted milli) {

@@ -1,6 +1,6 @@
 package io.refloat.shard.read;
 
-import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
@@ -29,15 +29,14 @@ public final class ReadPlan {
 
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
-  private final Schema schema;
-  private final ClusterInstant now;
+  private final Expiry expiry;
   private boolean cutsColumns;
 
   /** An unknown family is an {@link InvalidRequestException}. */
-  public ReadPlan(Selection selection, Schema schema, ClusterInstant now) {
+  public ReadPlan(Selection selection, Expiry expiry) {
     this.selection = selection;
-    this.schema = schema;
-    this.now = now;
+    this.expiry = expiry;
+    Schema schema = expiry.schema();
     selection.requiredFamilies().forEach(schema::named);
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
@@ -78,7 +77,7 @@ public final class ReadPlan {
   }
 
   private Part part(FamilySpec family, @Nullable NavigableSet<byte[]> qualifiers) {
-    long lowest = Math.max(selection.fromMicros(), family.oldestKept(now));
+    long lowest = Math.max(selection.fromMicros(), family.oldestKept(expiry.now()));
     return new Part(family, qualifiers, lowest);
   }
 
@@ -88,17 +87,14 @@ public final class ReadPlan {
     return entry == null ? null : entry.getValue();
   }
 
-  Schema schema() {
-    return schema;
+  public Expiry expiry() {
+    return expiry;
   }
 
-  ClusterInstant now() {
-    return now;
-  }
-
-  /** Differs whenever a plan for the same reading of the time might hide other cells. */
-  public long fingerprint() {
-    return schema.fingerprint() + (schema.limitsAge() ? now.steps().hashCode() : 0);
+  /** Whether a put is too old to be returned, and so the rest of its column too. */
+  boolean isTooOld(Part part, long timestamp) {
+    return timestamp < part.lowestTimestamp()
+        && (timestamp < selection.fromMicros() || expiry.hidesByTime(part.family(), timestamp));
   }
 
   boolean isTooNew(long timestamp) {

@@ -93,8 +93,8 @@ final class RowReader {
         qualifier,
         first.epoch(),
         first.counter(),
-        plan.now().micros(),
-        plan.fingerprint(),
+        plan.expiry().now().micros(),
+        plan.expiry().fingerprint(),
         cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN);
   }
 
@@ -130,7 +130,7 @@ final class RowReader {
     if (resumeAt.family() == family) {
       cursor.seek(resumeAt);
     }
-    var versions = new VersionFilter(part.family(), plan.now());
+    var versions = new VersionFilter(part.family());
     StoredCell cell;
     while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();
@@ -162,7 +162,7 @@ final class RowReader {
     StoredCell cell;
     while ((cell = cursor.current()) != null
         && cell.compareTo(end) < 0
-        && cell.timestamp() >= part.lowestTimestamp()) {
+        && !plan.isTooOld(part, cell.timestamp())) {
       noteMoves();
       Sequence sequence = cell.sequence();
       changed |= asOf.isBefore(sequence);
@@ -170,7 +170,9 @@ final class RowReader {
         cursor.nextAfterHidden(deleted, end);
         continue;
       }
-      if (versions.isVisible(cell) && !plan.isTooNew(cell.timestamp())) {
+      if (!plan.expiry().hidesByHorizon(cell)
+          && versions.isVisible(cell)
+          && !plan.isTooNew(cell.timestamp())) {
         cutWithinColumn =
             plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
         if (full || cutWithinColumn) {

@@ -56,8 +56,8 @@ final class AgeingRow {
   }
 
   /**
-   * Most clocks are wrong alike. From now on timestamps may be off, and cells may be late or come
-   * back with the time. None may be lost or early, or come back past a raise.
+   * Most clocks are wrong alike. From now on timestamps may be off, and cells may be late. None may
+   * be lost or early, or come back.
    */
   void allowForAWrongMajority() {
     misled = true;
@@ -95,7 +95,7 @@ final class AgeingRow {
       for (String name : List.of("brief:" + each.column(), "raised:" + each.column())) {
         if (present.contains(name)) {
           require(!goneAtARaise.contains(name), "%s is back after its limit was raised", name);
-          require(!foundGone.remove(name) || misled, "%s is back", name);
+          require(!foundGone.contains(name), "%s is back", name);
           boolean isLate = age.compareTo(BRIEF.plus(off).plus(SLACK)) > 0;
           require(!isLate || misled || name.startsWith("raised"), "%s is there at %s", name, age);
         } else if (foundGone.add(name)) {

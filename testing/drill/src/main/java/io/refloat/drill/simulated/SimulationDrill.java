@@ -13,7 +13,9 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
     /** A {@link SimulatedRun}. */
     PLAIN,
     /** A {@link WideRun}. */
-    WIDE
+    WIDE,
+    /** An {@link AnyClocksRun}. */
+    EXPIRY
   }
 
   /**
@@ -54,6 +56,10 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
         if (parts.contains(Part.WIDE)) {
           doing = "the wide simulation";
           wide = wide.plus(WideRun.of(run.seed() + done));
+        }
+        if (parts.contains(Part.EXPIRY)) {
+          doing = "expiry under any clocks";
+          AnyClocksRun.of(run.seed() + done);
         }
       } catch (AssertionError broken) {
         run.violations().add(doing + " failed", broken);

@@ -625,7 +625,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C4", failsWith = "to be false but was true")
   void anExpiredCellStaysHiddenWhenAllClocksGoBack() {
     run(
         1,
@@ -669,13 +668,11 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C95", failsWith = "[on the third machine]")
   void norDoesOneThatWasSuspendedWithOneOfItsWitnesses() {
     staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3);
   }
 
   @Test
-  @KnownBug(id = "C95", failsWith = "[on the third machine]")
   void norDoesOneThatWasSuspendedWithBothOfItsWitnesses() {
     staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3, 4);
   }

@@ -47,8 +47,9 @@ final class SimulationCommand extends DrillSubcommand {
       names = "--only",
       paramLabel = "RUN",
       description =
-          "Each seed has a plain run, and a wide one with the whole data model, many clients and"
-              + " small heaps. Do only this one: plain or wide.")
+          "Each seed has a plain run, a wide one with the whole data model, many clients and small"
+              + " heaps, and one of expiry under any faults of clocks. Do only this one: plain,"
+              + " wide or expiry.")
   private SimulationDrill.@Nullable Part only;
 
   @Option(

@@ -1,0 +1,222 @@
+package io.refloat.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.TimeSteps;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.edit.EditBuilder;
+import io.refloat.shard.edit.HorizonEdit;
+import io.refloat.shard.expiry.Expiry;
+import io.refloat.shard.expiry.Horizon;
+import io.refloat.shard.expiry.Horizons;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
+
+/**
+ * Logs a shard's {@linkplain Horizon horizons}, so that a cell which was once hidden for its age
+ * never comes back, whatever any clock does. There is one rule: no answer leaves out such a cell,
+ * and no rewrite drops one, before a horizon that hides it is durable.
+ *
+ * <p>A horizon is an edit, so every later owner of the rows gets it as it gets a delete. It is
+ * logged only when a cell needs it, and never lies ahead of the time, so nobody waits for one to
+ * pass. journal/horizons.md has the options.
+ */
+final class HorizonKeeper {
+  /** The shard's edits. Used only under the lock. */
+  interface Edits {
+    boolean isStopped();
+
+    Sequence next();
+
+    CompletableFuture<Outcome> log(HorizonEdit edit);
+  }
+
+  /**
+   * The horizons so far, of which the last may be in flight.
+   *
+   * @param coveredBelow by family id: the horizons hide every put of the shard below this
+   * @param durable becomes true once all of them are, or false if the shard is abandoned
+   */
+  private record Logged(
+      Horizons horizons, Map<Integer, Long> coveredBelow, CompletableFuture<Boolean> durable) {}
+
+  private final ShardHost host;
+  private final KeyRange range;
+  private final Lock lock;
+  private final Edits edits;
+
+  // Written under the lock.
+  private volatile Logged logged;
+  private volatile TimeSteps steps;
+
+  /** Its cells may come from a release that hid them without logging anything. */
+  private volatile boolean owesFirstHorizon;
+
+  /**
+   * @param lock the one under which the shard makes its edits
+   */
+  HorizonKeeper(ShardHost host, OpenSpec opening, Horizons inherited, Lock lock, Edits edits) {
+    this.host = host;
+    this.range = opening.range();
+    this.lock = lock;
+    this.edits = edits;
+    logged = new Logged(inherited, Map.of(), completedFuture(true));
+    steps = host.now().steps();
+    owesFirstHorizon =
+        inherited.isEmpty() && !(opening.files().isEmpty() && opening.inheritances().isEmpty());
+  }
+
+  Horizons horizons() {
+    return logged.horizons();
+  }
+
+  /** For a request that has chosen the edits that it sees. */
+  Expiry expiry() {
+    // Taken before the time, or one that is logged in between would seem to be ahead of it.
+    Horizons horizons = horizons();
+    var expiry = new Expiry(host.schema(), host.expiry(), horizons);
+    if (expiry.now().steps().count() == steps.count()) {
+      return expiry;
+    }
+    watchTime();
+    return expiry();
+  }
+
+  /** For the rest of a row, as its first piece saw it. */
+  Expiry expiryAsOf(Sequence firstPiece, long firstMicros) {
+    return new Expiry(
+        host.schema(),
+        new ClusterInstant(firstMicros, host.now().steps()),
+        horizons().only(it -> !firstPiece.isBefore(it.loggedAt())));
+  }
+
+  /**
+   * Logs a horizon, unless the earlier ones hide all that a request has hidden.
+   *
+   * @return false if it cannot, because the time has just gone back or the shard is closing
+   */
+  boolean tryToCover(Expiry used) {
+    if (isCovered(used)) {
+      return true;
+    }
+    lock.lock();
+    try {
+      if (!isCovered(used)) {
+        // Not the request's own time, which is no judge of the puts that have come since.
+        raiseTo(host::expiry);
+      }
+      return isCovered(used);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * The same for a request that must otherwise be sent again.
+   *
+   * @throws CancellationException if it cannot
+   */
+  void cover(Expiry used) {
+    if (!tryToCover(used)) {
+      throw new CancellationException("the expiry of a cell cannot be logged just now");
+    }
+  }
+
+  /** True once the horizons so far are durable, or false if the shard is abandoned first. */
+  CompletableFuture<Boolean> durable() {
+    return logged.durable();
+  }
+
+  /**
+   * Takes in the puts of an edit, under the lock and before any read can see them.
+   *
+   * @return whether one lies below a horizon, which does not hide it
+   */
+  boolean notePuts(EditBuilder edit) {
+    Logged before = logged;
+    Map<Integer, Long> covered = before.coveredBelow();
+    Map<Integer, Long> lower = covered.isEmpty() ? covered : edit.lowestPutsBelow(covered);
+    if (lower.isEmpty()) {
+      return false;
+    }
+    var lowered = new HashMap<>(covered);
+    lowered.putAll(lower);
+    logged = new Logged(before.horizons(), lowered, before.durable());
+    return true;
+  }
+
+  /** Lets a compaction drop what has certainly expired, whether or not a read has met it. */
+  void raiseToAgreedTime() {
+    raiseAndCommit(() -> raiseTo(host::agreed));
+  }
+
+  /** Logs what has expired unread, where the time is about to show it again. Cheap otherwise. */
+  void watchTime() {
+    if (owesFirstHorizon || !host.now().steps().equals(steps)) {
+      raiseAndCommit(this::watchTimeUnderLock);
+    }
+  }
+
+  /** Every change comes here before its edit, so all puts so far were made under the old steps. */
+  private void watchTimeUnderLock() {
+    ClusterInstant now = host.now();
+    long stepBack = steps.shiftMicros() - now.steps().shiftMicros();
+    if (stepBack > 0) {
+      raiseTo(() -> new ClusterInstant(now.micros() + stepBack, steps));
+    } else if (owesFirstHorizon) {
+      raiseTo(host::expiry);
+    }
+    steps = now.steps();
+    owesFirstHorizon = false;
+  }
+
+  private void raiseAndCommit(Runnable raise) {
+    lock.lock();
+    try {
+      raise.run();
+    } finally {
+      lock.unlock();
+    }
+    if (!durable().isDone()) {
+      host.commitLog();
+    }
+  }
+
+  private boolean isCovered(Expiry used) {
+    return used.hasHiddenOnlyBelow(logged.coveredBelow());
+  }
+
+  /** The time is read after the schema, since it is a confirmed one only under a limit on age. */
+  private void raiseTo(Supplier<ClusterInstant> clock) {
+    if (edits.isStopped()) {
+      return;
+    }
+    List<FamilySpec> families = host.schema().families();
+    ClusterInstant time = clock.get();
+    var covered = new HashMap<>(logged.coveredBelow());
+    var raised = new ArrayList<Horizon>();
+    for (FamilySpec family : families) {
+      long oldestKept = family.oldestKept(time);
+      if (oldestKept > covered.getOrDefault(family.id(), 0L)) {
+        covered.put(family.id(), oldestKept);
+        raised.add(new Horizon(family.id(), range, edits.next(), oldestKept));
+      }
+    }
+    if (!raised.isEmpty()) {
+      var added = new Horizons(raised);
+      CompletableFuture<Boolean> durable =
+          edits.log(new HorizonEdit(added)).thenApply(Outcome.Decided.class::isInstance);
+      logged = new Logged(horizons().plus(added), covered, durable);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.refloat.shard.expiry;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.Schema;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one request which cells have expired, and notes what it has hidden. That must be covered by
+ * a durable horizon before the request is answered. Not thread-safe.
+ */
+public final class Expiry {
+  private final Schema schema;
+  private final ClusterInstant now;
+
+  /** Those that hide more than the time does, which is none unless it has gone back. */
+  private final Horizons ahead;
+
+  private @Nullable Map<Integer, Long> highestHidden;
+  private boolean hidByHorizon;
+
+  public Expiry(Schema schema, ClusterInstant now, Horizons horizons) {
+    this.schema = schema;
+    this.now = now;
+    ahead =
+        horizons.only(
+            it -> {
+              FamilySpec family = schema.withId(it.family());
+              return family != null && it.oldestKeptMicros() > family.oldestKept(now);
+            });
+  }
+
+  public Schema schema() {
+    return schema;
+  }
+
+  public ClusterInstant now() {
+    return now;
+  }
+
+  /** Whether the time hides a put. It then hides the rest of the column too. */
+  public boolean hidesByTime(FamilySpec family, long timestamp) {
+    if (timestamp >= family.oldestKept(now)) {
+      return false;
+    }
+    highestHidden = highestHidden == null ? new HashMap<>() : highestHidden;
+    highestHidden.merge(family.id(), timestamp, Math::max);
+    return true;
+  }
+
+  /** Whether a put that the time would show was hidden earlier. It then counts as deleted. */
+  public boolean hidesByHorizon(StoredCell put) {
+    boolean hides = ahead.hide(put);
+    hidByHorizon |= hides;
+    return hides;
+  }
+
+  public boolean hasHiddenAny() {
+    return hidByHorizon || highestHidden != null;
+  }
+
+  /** Whether all that the time has hidden lies below these timestamps, given by family id. */
+  public boolean hasHiddenOnlyBelow(Map<Integer, Long> limits) {
+    return highestHidden == null
+        || highestHidden.entrySet().stream()
+            .allMatch(it -> it.getValue() < limits.getOrDefault(it.getKey(), 0L));
+  }
+
+  /** Whether the two hide the same cells, but for those that the time hides. */
+  public boolean differsOnlyInTime(Expiry earlier) {
+    return schema.equals(earlier.schema) && ahead.equals(earlier.ahead);
+  }
+
+  /** Differs whenever another for the same reading of the time might hide other cells. */
+  public long fingerprint() {
+    return schema.fingerprint()
+        + (schema.limitsAge() ? now.steps().hashCode() : 0)
+        + ((long) ahead.hashCode() << Integer.SIZE);
+  }
+}

@@ -1,0 +1,34 @@
+package io.refloat.shard.expiry;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.KeyRange;
+
+/**
+ * A tombstone by timestamp: it hides the puts of one family that were written before it and lie
+ * below {@code oldestKeptMicros}. Like any tombstone it spares later puts, whose timestamps may be
+ * lower still if the time has gone back.
+ *
+ * @param rows those of the shard that logged it. Sequences say nothing about the order of edits to
+ *     two shards, so after a merge it must not reach the rows of the other
+ */
+public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestKeptMicros) {
+  boolean hides(StoredCell put) {
+    return put.timestamp() < oldestKeptMicros
+        && put.family() == family
+        && put.sequence().isBefore(loggedAt)
+        && rows.contains(put.array(), put.rowFrom(), put.rowTo());
+  }
+
+  /** Whether it hides all that the other does. */
+  boolean covers(Horizon other) {
+    return family == other.family
+        && oldestKeptMicros >= other.oldestKeptMicros
+        && !loggedAt.isBefore(other.loggedAt)
+        && rows.covers(other.rows);
+  }
+
+  Horizon within(KeyRange range) {
+    return new Horizon(family, rows.intersect(range), loggedAt, oldestKeptMicros);
+  }
+}
