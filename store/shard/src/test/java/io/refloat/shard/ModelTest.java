@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,6 +62,13 @@ class ModelTest {
     new Trial(new SplittableRandom(seed), true).run();
   }
 
+  @Test
+  void andWhenTheClockGoesBackAfterCellsHaveExpired() throws InterruptedException {
+    for (long seed = 0; seed < 20; seed++) {
+      new Trial(new SplittableRandom(seed), true).runWithStepsBack();
+    }
+  }
+
   private static final class Trial {
     private final boolean withRuns;
     private final RandomGenerator random;
@@ -71,7 +79,7 @@ class ModelTest {
     private final List<Map.Entry<Change, Outcome>> answered = new ArrayList<>();
     private final Map<byte[], Long> lastPicked = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** An expired cell would come back if the clock did, so a run has one or the other. */
+    /** An unread cell that has expired would be live again if the clock went back at any moment. */
     private final boolean cellsExpire;
 
     private FamilySpec first;
@@ -91,7 +99,20 @@ class ModelTest {
     }
 
     void run() throws InterruptedException {
-      for (int step = 0; step < STEPS; step++) {
+      run(STEPS);
+    }
+
+    /** Each part ends by reading everything, so all that has expired is then gone for good. */
+    void runWithStepsBack() throws InterruptedException {
+      for (int part = 0; part < 8; part++) {
+        run(STEPS / 8);
+        model.trim(first.name());
+        cluster.moveClock(-random.nextInt(300));
+      }
+    }
+
+    private void run(int steps) throws InterruptedException {
+      for (int step = 0; step < steps; step++) {
         cluster.moveClock(random.nextInt(cellsExpire ? 0 : -3, 4));
         if (random.nextInt(40) == 0) {
           alterLimits();
