@@ -1,10 +1,10 @@
 # Servers that were suspended together bring an expired cell back
 
-Id: C95. Status: open.
+Id: C95. Status: fixed.
 
 Found by: the wide simulation, in a run of fresh seeds (`./refloat drill simulation --only wide --seed 4100637 --seeds 1`, at `c4aa0017`).
 
-## What a user sees
+## What a user saw
 
 Two or more machines with a server are suspended at the same time, as the virtual machines of one host may be. Afterwards some servers' time can be up to 2 s behind that of the others.
 If a shard then passes to one of those, by a move, a merge or a recovery, a cell that reads had already found expired is shown again, until that server's time reaches the cell's end too.
@@ -36,12 +36,13 @@ By reading, it also fails when the other witnesses are cut off, and when half of
 
 It was undone. It leaves the bug open, and it changes the vote that keeps a fast clock from expiring cells early, where [the last such change](bug-third-machine-did-not-outvote-a-fast-clock.md) made a new bug.
 
-## Why it stays
+## Why no vote helps
 
 No vote on the time can cure it. A server that stood still with those that it can reach reads the same clocks as one that is right while the others leapt.
 To take the later time is right in the first case, and [loses cells](bug-small-leaps-add-up.md) in the second. [C91](bug-brief-suspensions-of-most-machines-add-up.md) has the same root.
 
-A cure would have to go round the vote, and was not built. A shard's new owner would refuse it until its own time had reached that by which the last owner hid cells.
-An owner that dies cannot say what that was. So either reads would have to record their time durably, or each shard with a limit on age would be refused for 2 s more after a recovery.
+## Fix
 
-**Tests.** `RunningTimeTest.norDoesOneThatWasSuspendedWithOneOfItsWitnesses` and `norDoesOneThatWasSuspendedWithBothOfItsWitnesses` are expected to fail. Fresh seeds of the wide simulation may meet it again, as `GONE_FOR_GOOD` soon after several servers' clocks stood still.
+The cure goes round the vote. A read that hides a cell first logs a [horizon](horizons.md), which every later owner inherits. The servers may still agree on a time that is behind, but that only makes other cells late.
+
+**Tests.** `RunningTimeTest.norDoesOneThatWasSuspendedWithOneOfItsWitnesses` and `norDoesOneThatWasSuspendedWithBothOfItsWitnesses` failed before.

@@ -57,9 +57,9 @@ The server catches up with them, and hides nothing by a time that both outvote.
 - Where nobody has the time, [another machine's wall clock that agrees](bug-restarted-witness-confirmed-nothing.md) will do.
 - While no coordinator answers, each server makes a round four times a second, so that an idle one is still a good witness.
 
-**3. Cells expire only by a time that a cold start would reach.** The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
-A cold start goes on from the latest of these, and gives out no time for 3 s. So expiry stands still 3 s past the last record or mark that a server knows of (`ServerClock.expiry`).
-If that is before it took a shard over, or before it caught up, it refuses instead. A coordinator also reads the marks when a fresh server joins, in case it was suspended while all of them restarted, and [when one falls silent](bug-woken-coordinator-did-not-read-the-marks.md).
+**3. A cold start loses little of the time.** The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
+A cold start goes on from the latest of these, and gives out no time for 3 s. While its marks fail, a server lets expiry stand still 3 s past the last record or mark that it knows of (`ServerClock.expiry`).
+A coordinator also reads the marks when a fresh server joins, in case it was suspended while all of them restarted, and [when one falls silent](bug-woken-coordinator-did-not-read-the-marks.md).
 
 | weighed and not built | why |
 |---|---|
@@ -87,7 +87,7 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 - A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator that says so twice, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
 - The time steps forwards only when no holder can add the same amount by catching up. It need not wait the usual minute if a server's monotonic clock shows what most wall clocks do.
 
-**2. Nothing is hidden by a time that a cold start falls behind.** The coordinator first leaves a name under `cold-starts/`, and then reads the marks. A server first marks, and then looks for that name. One of them sees the other.
+**2. What was hidden stays hidden, though a cold start falls behind.** [Horizons](horizons.md) see to that. Before them, a cold start closed the marks by leaving a name in storage, for which servers looked after each mark.
 
 **3. No one machine's clock makes the time run fast.**
 - A gap is borne out only by another machine, if the cluster has one.
@@ -100,12 +100,11 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 
 - While a table has a limit on age, a server that starts waits a second for the time. When the last server outside the coordinator's machine is lost, or the last of all, such tables are refused for about 3 s more, and new servers wait as long. That becomes 20 s if silent servers are not evicted.
 - A server that was paused for over 2 s refuses writes until the gap is settled. That is one round trip if a witness answers, and otherwise takes a coordinator or a file node's clock.
-- Each cold start writes one name to storage, so it needs the catalog to take changes. Each mark needs a listing.
-- The protocol has seven more fields, and storage has the folder `cold-starts/`. A server of the version before does not look there, so the invariants hold once every node is new.
+- The protocol has seven more fields.
 
 ### What is assumed
 
-One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. One of them is enough if they are under 2 s behind, and [an expired cell can then come back](bug-servers-suspended-together-bring-a-cell-back.md). If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
+One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. One of them is enough if they are under 2 s behind, and expiry is then late by that much. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
 A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md) and it runs [at no more than about ten times its rate (less on a busy machine)](bug-very-fast-clock-is-believed.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).

@@ -11,6 +11,8 @@ public final class StorageLayout {
   public static final String SORTED_FILES = "sorted/";
   public static final String AHEAD_FILES = "ahead/";
   public static final String TIME_MARKS = "time/";
+
+  /** Only cluster version 3 wrote here. The sweep removes what it left. */
   public static final String COLD_STARTS = "cold-starts/";
 
   /** Every folder above. */
@@ -41,17 +43,6 @@ public final class StorageLayout {
   /** An empty log, whose name says that the cluster's running time has come this far. */
   public static String timeMark(long coldStarts, long runningMicros) {
     return timeMarkFolder(coldStarts) + runningMicros;
-  }
-
-  /** An empty log, made before that cold start. No mark that is made after it counts. */
-  public static String coldStart(long coldStarts) {
-    return COLD_STARTS + coldStarts;
-  }
-
-  /** Whether that {@link #coldStart} came after so many. */
-  public static boolean isOfALaterColdStart(String path, long coldStarts) {
-    String number = path.substring(COLD_STARTS.length());
-    return number.matches("[0-9]{1,18}") && Long.parseLong(number) > coldStarts;
   }
 
   public static String timeMarkFolder(long coldStarts) {

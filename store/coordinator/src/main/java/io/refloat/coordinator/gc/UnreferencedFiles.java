@@ -65,7 +65,7 @@ public final class UnreferencedFiles {
   private boolean isNeedlessTimeMark(String path) {
     long starts = time.steps().coldStarts();
     return isPast(path, StorageLayout.TIME_MARKS, starts - 1, Set.of())
-        || isPast(path, StorageLayout.COLD_STARTS, starts - 1, Set.of())
+        || isPast(path, StorageLayout.COLD_STARTS, Long.MAX_VALUE, Set.of())
         || isPast(path, StorageLayout.timeMarkFolder(starts), time.runningMicros(), Set.of());
   }
 

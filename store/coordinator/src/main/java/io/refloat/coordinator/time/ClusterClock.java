@@ -32,8 +32,7 @@ import org.slf4j.LoggerFactory;
  * a new coordinator: it needs the time from a server, or makes a cold start.
  *
  * <p>A time that is not {@linkplain Holders backed} is confirmed to nobody, and given to nobody who
- * has none. If that lasts, there is a cold start too, though the time runs on through it. Each cold
- * start first closes the marks, so that a server which sleeps through it can hide nothing later.
+ * has none. If that lasts, there is a cold start too, though the time runs on through it.
  *
  * <p>Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision here
  * costs true timestamps, but expires nothing. A step needs most of the recorded machines, not of
@@ -68,8 +67,8 @@ final class ClusterClock {
   /** How far it is to the next cold start. */
   private enum Marks {
     OPEN,
-    TO_BE_CLOSED,
-    CLOSED
+    TO_BE_READ,
+    READ
   }
 
   private final Environment environment;
@@ -194,23 +193,22 @@ final class ClusterClock {
     }
   }
 
-  /** Another coordinator has begun a cold start. Marks count for nothing until it is made. */
-  void closeMarks() {
-    marks = marks == Marks.OPEN ? Marks.TO_BE_CLOSED : marks;
+  private void beginColdStart() {
+    marks = marks == Marks.OPEN ? Marks.TO_BE_READ : marks;
   }
 
-  boolean wantsMarksClosed() {
-    return marks == Marks.TO_BE_CLOSED;
+  boolean wantsLastMarks() {
+    return marks == Marks.TO_BE_READ;
   }
 
   /** Takes in the last mark that counts, or 0. */
-  void marksClosed(long runningMicros) {
+  void lastMarksRead(long runningMicros) {
     long now = monotonicMicros();
     if (runningMicros - now > offsetMicros) {
       marked(runningMicros);
     }
     reliedOnMicros = Math.max(reliedOnMicros, runningMicros);
-    marks = Marks.CLOSED;
+    marks = Marks.READ;
   }
 
   /** What was heard from it may be from before a suspension of this machine. */
@@ -541,16 +539,15 @@ final class ClusterClock {
   }
 
   /**
-   * Servers that are merely cut off from this coordinator refuse tables with a limit on age once
-   * the marks are closed. So it waits until they are evicted, or it would have given way to a
-   * standby.
+   * A cold start takes away the say of servers that are merely cut off from this coordinator. So it
+   * waits until they are evicted, or it would have given way to a standby.
    */
   private void startAnewUnlessBacked(long now, boolean isAnySilent) {
     Duration patience = isAnySilent ? timeouts.giveUp().multipliedBy(2) : timeouts.clockCatchUp();
     if (holders.seemToBackTheTime(now) || !needsBacking) {
       backedMicros = now;
     } else if (now - backedMicros >= micros(patience)) {
-      closeMarks();
+      beginColdStart();
     }
     if (mayStartCold(now)) {
       log.info("The time runs on through a cold start, since a silent server may know a later one");
@@ -560,7 +557,7 @@ final class ClusterClock {
 
   /** Whether no server can have hidden a cell by a later running time, or ever will. */
   private boolean mayStartCold(long now) {
-    return marks == Marks.CLOSED
+    return marks == Marks.READ
         && now + offsetMicros >= reliedOnMicros + micros(timeouts.clockCatchUp());
   }
 
@@ -578,7 +575,7 @@ final class ClusterClock {
       return;
     }
     if (!isFirst && !mayStartCold(now)) {
-      closeMarks();
+      beginColdStart();
       return;
     }
     if (isFirst) {
@@ -615,7 +612,7 @@ final class ClusterClock {
     } else if (isConvincing(now, most, stakes.isUnused())
         && (ahead > 0 || !stakes.forbidStepBack())) {
       if (ahead > 0 && mayBeCaughtUpWith(now, most)) {
-        closeMarks();
+        beginColdStart();
         return;
       }
       step(now, ahead);

@@ -19,7 +19,6 @@ import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.ClockReading;
-import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +29,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +52,7 @@ public final class Timekeeping {
 
   private int silencesAwaitingMarks;
   private boolean marksAreOwed;
-  private boolean isClosingMarks;
+  private boolean isReadingLastMarks;
   private WitnessChoice witnesses = new WitnessChoice(List.of());
   private int joinsAwaitingMarks;
   private @Nullable ClusterClock clock;
@@ -101,8 +99,8 @@ public final class Timekeeping {
     if (clock().beginsToAwaitMarks()) {
       readMarks(transaction);
     }
-    if (clock().wantsMarksClosed() && !isClosingMarks) {
-      closeMarks();
+    if (clock().wantsLastMarks() && !isReadingLastMarks) {
+      readLastMarks();
     }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
     if (hasPassed(betweenAsks, storageAskedNanos)) {
@@ -318,7 +316,7 @@ public final class Timekeeping {
       return;
     }
     if (!clock().isUnsettled()) {
-      marksAreOwed = true; // a server has given it the time, but the marks may be later, or closed
+      marksAreOwed = true; // a server has given it the time, but the marks may be later
       return;
     }
     readMarks(
@@ -336,56 +334,39 @@ public final class Timekeeping {
     long coldStarts = transaction.state().time().steps().coldStarts();
     term.inBackground(
         "read-time-marks",
-        () -> listMarks(coldStarts),
+        () -> latestMark(coldStarts),
         (later, answer) -> {
-          if (answer instanceof CallResult.Replied(Listing found)
+          if (answer instanceof CallResult.Replied(Long latest)
               && coldStarts == clock().coldStarts()) {
-            clock().marked(found.latestMicros());
-            if (found.isClosed()) {
-              clock().closeMarks();
-            }
+            clock().marked(latest);
           }
           then.accept(later, answer instanceof CallResult.Replied);
         });
   }
 
-  /** A server marks and then looks, and this closes and then looks, so one sees the other. */
-  private void closeMarks() {
-    isClosingMarks = true;
+  /** A cold start goes on from the latest mark, so they are read once more just before it. */
+  private void readLastMarks() {
+    isReadingLastMarks = true;
     long coldStarts = clock().coldStarts();
     term.inBackground(
-        "close-time-marks",
-        () -> {
-          term.storage().fenceLog(new StoragePath(StorageLayout.coldStart(coldStarts + 1)));
-          return listMarks(coldStarts);
-        },
+        "read-time-marks",
+        () -> latestMark(coldStarts),
         (later, answer) -> {
-          if (answer instanceof CallResult.Replied(Listing found)) {
-            clock().marksClosed(found.latestMicros());
+          if (answer instanceof CallResult.Replied(Long latest)) {
+            clock().lastMarksRead(latest);
           }
-          later.after(term.timeouts().heartbeat(), _ -> isClosingMarks = false);
+          later.after(term.timeouts().heartbeat(), _ -> isReadingLastMarks = false);
         });
   }
 
-  private record Listing(long latestMicros, boolean isClosed) {}
-
-  private Listing listMarks(long coldStarts) {
+  private long latestMark(long coldStarts) {
     String folder = StorageLayout.timeMarkFolder(coldStarts);
-    long latest =
-        list(folder)
-            .map(path -> path.substring(folder.length()))
-            .filter(name -> name.matches("[0-9]{1,18}"))
-            .mapToLong(Long::parseLong)
-            .max()
-            .orElse(0);
-    return new Listing(
-        latest,
-        list(StorageLayout.COLD_STARTS)
-            .anyMatch(it -> StorageLayout.isOfALaterColdStart(it, coldStarts)));
-  }
-
-  private Stream<String> list(String folder) {
-    return term.storage().list(folder, "", Integer.MAX_VALUE).stream().map(StoragePath::name);
+    return term.storage().list(folder, "", Integer.MAX_VALUE).stream()
+        .map(path -> path.name().substring(folder.length()))
+        .filter(name -> name.matches("[0-9]{1,18}"))
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
   }
 
   private void askStorage() {

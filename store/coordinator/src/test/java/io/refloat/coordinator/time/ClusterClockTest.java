@@ -296,8 +296,8 @@ class ClusterClockTest {
             .advance(new NoLimits(isUnused), false)
             .filter(_ -> !logIsStalled)
             .ifPresent(this::store);
-        if (clock.wantsMarksClosed()) {
-          clock.marksClosed(0);
+        if (clock.wantsLastMarks()) {
+          clock.lastMarksRead(0);
         }
         last = clock.time();
       }

@@ -147,7 +147,6 @@ public final class CommandHandler {
     if (present != null && !makeWay(present, epoch)) {
       return failed("epoch " + present.epoch().value() + " of the shard is open here");
     }
-    host.clock().tookOver();
     var shard = new HostedShard(assignment, schema, host);
     shards.add(shard);
     openings.shards.add(shard);

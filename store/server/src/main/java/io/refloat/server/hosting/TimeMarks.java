@@ -11,11 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Marks the running time in shared storage while no coordinator records it. Cells expire only a
- * little past the last record or mark, since that is where a cold start would go on from.
- *
- * <p>A mark counts only if no cold start has been begun, which may already have read them all. If
- * one has, tables with a limit on age are refused until this server has heard of it.
+ * Marks the running time in shared storage while no coordinator records it. A cold start goes on
+ * from the last record or mark, so these limit how late it makes expiry. No request waits for a
+ * mark, but expiry stops soon after the last one if further marks fail.
  *
  * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks.
  */
@@ -27,9 +25,6 @@ public final class TimeMarks {
   private final SharedStorage storage;
   private final Timeouts timeouts;
   private @Nullable StoragePath last;
-
-  /** The marks after so many cold starts are closed. */
-  private long closed = -1;
 
   private TimeMarks(
       HostedShards shards, HostingContext host, SharedStorage storage, Timeouts timeouts) {
@@ -50,8 +45,10 @@ public final class TimeMarks {
       host.lifetime().environment().sleep(timeouts.heartbeat());
       try {
         markIfDue();
+        host.clock().noteMarksFail(false);
       } catch (StorageException e) {
         log.debug("Cannot mark the time: {}", e.getMessage());
+        host.clock().noteMarksFail(true);
       }
     }
   }
@@ -66,19 +63,9 @@ public final class TimeMarks {
       return;
     }
     long coldStarts = now.steps().coldStarts();
-    if (coldStarts == closed) {
-      host.clock().tookOver();
-      return;
-    }
     long rounded = running - running % (timeouts.clockRecording().toNanos() / 1_000);
     var mark = new StoragePath(StorageLayout.timeMark(coldStarts, rounded));
     storage.fenceLog(mark);
-    if (storage.list(StorageLayout.COLD_STARTS, "", Integer.MAX_VALUE).stream()
-        .anyMatch(path -> StorageLayout.isOfALaterColdStart(path.name(), coldStarts))) {
-      log.info("A cold start has been begun, so this server's copy of the time is out of date");
-      closed = coldStarts;
-      return;
-    }
     host.clock().marked(coldStarts, rounded);
     StoragePath earlier = last;
     last = mark;

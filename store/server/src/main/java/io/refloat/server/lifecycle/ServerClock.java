@@ -100,8 +100,7 @@ public final class ServerClock {
   /** The cluster has no other clock, so this one's wall clock must stand in for a witness. */
   private volatile boolean servesWithAnOpenGap;
 
-  /** Another server may have hidden what had expired by this running time. */
-  private volatile long owedMicros;
+  private volatile boolean marksFail;
 
   /** A running time that is not only this clock's word, and past which nothing expires. */
   private volatile long vouchedMicros;
@@ -144,8 +143,8 @@ public final class ServerClock {
 
   /**
    * The time by which cells expire, for a request that has had it {@linkplain Witnesses#confirm
-   * confirmed}. It stands still rather than pass the time from which a cold start would go on, or
-   * what it had hidden would come back then.
+   * confirmed}. While the time cannot be marked, it stands still rather than pass the time from
+   * which a cold start would go on.
    */
   public ClusterInstant expiry() {
     return read(true);
@@ -189,9 +188,9 @@ public final class ServerClock {
     }
   }
 
-  /** Another server may have hidden whatever has expired by now, as a shard's last owner may. */
-  public synchronized void tookOver() {
-    owedMicros = look().running();
+  /** Says whether the last try at marking the time in storage failed. */
+  public void noteMarksFail(boolean fail) {
+    marksFail = fail;
   }
 
   public synchronized ClockReport report() {
@@ -263,11 +262,10 @@ public final class ServerClock {
     isOnlyMachine = time.getOnlyMachine();
     if (isAnew) {
       unwatchedMicros = 0;
-      owedMicros = 0;
       // Requests that were confirmed before the cold start may still be waiting to read.
       vouchedMicros = Math.min(vouchedMicros, given);
     } else {
-      noteAdvance(old, offset - old.offsetMicros());
+      noteAdvance(offset - old.offsetMicros());
     }
     setting = new Setting(offset, floor, steps, agreed, true, received, durable);
     sayIfWallIsOff();
@@ -427,12 +425,6 @@ public final class ServerClock {
     return neighbours;
   }
 
-  /** Whether the time of expiry has reached all that others may have hidden cells by. */
-  boolean hidesWhatOthersDid() {
-    long owed = owedMicros;
-    return held(setting, owed) == owed;
-  }
-
   /** Whether expiry is so far behind that a cell would show for longer than is promised. */
   boolean isExpiryOverdue() {
     Setting present = setting;
@@ -469,7 +461,7 @@ public final class ServerClock {
   }
 
   private long held(Setting given, long runningMicros) {
-    return given.durableMicros() == 0
+    return !marksFail || given.durableMicros() == 0
         ? runningMicros
         : Math.min(runningMicros, given.durableMicros() + unrecordedMicros);
   }
@@ -501,16 +493,13 @@ public final class ServerClock {
     long by = runningMicros - old.lookedMicros() - old.offsetMicros();
     if (old.told() && by > unlessWithinMicros) {
       lastSentNanos = environment.nanos();
-      noteAdvance(old, by);
+      noteAdvance(by);
       setting = old.moved(by, old.lookedMicros());
     }
   }
 
-  private void noteAdvance(Setting old, long byMicros) {
+  private void noteAdvance(long byMicros) {
     unwatchedMicros = Math.max(unwatchedMicros - Math.max(byMicros, 0), 0);
-    if (byMicros > toleranceMicros / 8) {
-      owedMicros = old.lookedMicros() + old.offsetMicros() + byMicros;
-    }
   }
 
   private static long runningMicrosOf(ClockReport report) {

@@ -177,7 +177,7 @@ public final class Witnesses implements AutoCloseable {
               if (isConfirmed) {
                 clock.confirmed(reports);
               }
-              round.complete(isConfirmed && clock.hidesWhatOthersDid() && !clock.isExpiryOverdue());
+              round.complete(isConfirmed && !clock.isExpiryOverdue());
               environment.start("confirm-time", this::beginNext);
             });
   }

@@ -80,10 +80,10 @@ final class Machines {
     all.forEach(Machine::start);
   }
 
-  /** What a coordinator leaves in storage if it dies just as it begins a cold start. */
+  /** What a coordinator of cluster version 3 left in storage as it began a cold start. */
   void closeMarks() {
     storageOf(simulation.driver())
-        .fenceLog(new StoragePath(StorageLayout.coldStart(mostColdStartsTold + 1)));
+        .fenceLog(new StoragePath(StorageLayout.COLD_STARTS + (mostColdStartsTold + 1)));
   }
 
   private MemoryStorage storageOf(SimulatedNode node) {

@@ -70,7 +70,6 @@ final class Watchdog {
     Set<String> strays = stored();
     ClusterImage image = requireImage();
     strays.removeAll(image.namedFiles());
-    strays.remove(StorageLayout.coldStart(image.time().steps().coldStarts()));
     for (ServerState server : image.servers()) {
       if (server.stage() == ServerState.Stage.LIVE) {
         strays.remove(StorageLayout.serverLog(server.incarnation().value()));

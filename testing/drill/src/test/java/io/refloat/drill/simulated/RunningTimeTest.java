@@ -555,7 +555,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C92", failsWith = "needs the cluster's time")
   void soIsItThoughEachMarkIsSlowerStill() {
     servesThoughAMarkTakes(ofSeconds(8));
   }
@@ -1680,7 +1679,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C50", failsWith = "needs the cluster's time")
   void serversGoOnThoughTheLastCoordinatorDiedAsItBeganAColdStart() {
     run(
         3,
