@@ -180,3 +180,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
 | `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | Not yet reviewed |
 | `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | Not yet reviewed |
+| `RunningTimeTest` (C95, C50, C92, and C4's cell that comes back) | Known bugs | Must pass, with the same bodies | Stricter |
+| `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](horizons.md) | Stricter |
+| The shard's fixture `HostedShard`, and `ModelTest` | Every edit waited for the test's sync | A horizon with no edit ahead of it is durable at once. One more run, in which the clock steps back | As strict. The old runs have the same seeds and assertions |
+| The planted bug `expiry-by-wall-clock` | Patched the filter of every rewrite | Patches the agreed time | The change: only a compaction's horizon lets cells be dropped now. The same check catches it |
