@@ -14,12 +14,21 @@ import org.apache.hadoop.hbase.util.Bytes;
  * that the library gets wrong. With {@code overwrite} it replaces a cell. Otherwise it plays its
  * part in RackLossTest.
  */
+static final PrintStream toTest = takeStandardOutput();
+
 static final byte[] F = toBytes("f");
 
 static final byte[] G = toBytes("g");
 static final byte[] Q = toBytes("q");
 
 volatile boolean struck;
+
+/** Hadoop logs there from its first use on, and the test expects only the lines of this program. */
+static PrintStream takeStandardOutput() {
+  PrintStream out = System.out;
+  System.setOut(System.err);
+  return out;
+}
 
 void main(String[] arguments) throws Exception {
   var settings = BigtableConfiguration.configure("p", "i");
@@ -174,13 +183,13 @@ void rackLoss(Connection connection, int rowCount) throws Exception {
     expect(key, Bytes.toString(row.getRow()));
     expect("[" + key.repeat(250) + "]", values(row));
     if (++seen == 10) {
-      IO.println("scanning");
+      toTest.println("scanning");
       IO.readln();
       struck = true;
     }
   }
   expect(rowCount, seen);
-  IO.println("wrote " + writing.get());
+  toTest.println("wrote " + writing.get());
 }
 
 int write(Table table) throws Exception {
