@@ -184,3 +184,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](horizons.md) | Stricter |
 | The shard's fixture `HostedShard`, and `ModelTest` | Every edit waited for the test's sync | A horizon with no edit ahead of it is durable at once. One more run, in which the clock steps back | As strict. The old runs have the same seeds and assertions |
 | The planted bug `expiry-by-wall-clock` | Patched the filter of every rewrite | Patches the agreed time | The change: only a compaction's horizon lets cells be dropped now. The same check catches it |
+| The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | Not yet reviewed |

@@ -25,6 +25,10 @@ The other families always keep their cells for at least a day. `ExpiringLoadTest
 
 Our first design recorded a plain delete. That may be ordered before the put wherever their times overlap, so a cell with under 5 s to live could have stayed for ever.
 
+The check then failed on a cluster that had been stopped and started before the drill: 322 cells stayed too long. The check was wrong. That cluster's time had stepped by 15 s, and
+[expiry may be late by that much](cluster-time.md#what-it-cannot-do) until the limit has passed. So on a cluster given by `--cluster`, the drill first measures how overdue a cell can be and still show, rounds that up to a power of two,
+and excuses as much (`excused_lateness_s`). It cannot tell that from a fault that was there beforehand. A cluster that the drill makes is excused nothing.
+
 ## Rows of tiny cells
 
 With `--rows metrics`, the rows of the fills and half of the live writes have twenty cells of 8 bytes, each of which is checked. Such a row took 411 bytes of log and 425 of memtable,

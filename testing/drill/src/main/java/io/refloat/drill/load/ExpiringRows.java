@@ -1,5 +1,8 @@
 package io.refloat.drill.load;
 
+import com.google.protobuf.ByteString;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.members.Team;
 import io.refloat.environment.Environment;
@@ -32,6 +35,8 @@ final class ExpiringRows {
   /** From a cell's expiry, the seconds in which it is read: two where the answer is not free. */
   private static final List<Long> LOOKS = List.of(-SLACK - SECOND, -SECOND, 0L, SECOND, SLACK);
 
+  private static final long LONGEST_TIME_OFF_S = Duration.ofDays(365).toSeconds();
+
   private static final int ONE_FOLLOWED_IN = 5;
   private static final int ONE_WRITE_IN = 100;
   private static final int FEWEST_PER_SECOND = 25;
@@ -42,6 +47,7 @@ final class ExpiringRows {
   private final Duration maxAge;
   private final LongAdder written = new LongAdder();
   private final LongAdder seenToExpire = new LongAdder();
+  private volatile Duration timeOff = Duration.ZERO;
 
   /** A get to be sent. All those of a row share {@code shown}. */
   private record Look(long due, long row, AtomicBoolean shown) {}
@@ -64,6 +70,25 @@ final class ExpiringRows {
     }
   }
 
+  /**
+   * A cluster that has been off expires cells late by as long. This finds that time, to within a
+   * factor of two, from cells that are overdue by 1 s, 2 s, 4 s and so on. It leaves nothing
+   * behind.
+   */
+  void allowForTimeOff(Table table, String row) {
+    RowChange overdue = RowChange.of(row);
+    for (long seconds = 1; seconds < LONGEST_TIME_OFF_S; seconds *= 2) {
+      long timestamp =
+          environment.wallMicros() - TimeUnit.MICROSECONDS.convert(maxAge.plusSeconds(seconds));
+      ByteString name = ByteString.copyFromUtf8(Long.toString(seconds));
+      overdue = overdue.put(RowFormat.EXPIRING_FAMILY, name, timestamp, ByteString.EMPTY);
+    }
+    table.write(overdue);
+    int shown = table.get(row).map(found -> found.cells().size()).orElse(0);
+    table.write(RowChange.of(row).deleteRow());
+    timeOff = Duration.ofSeconds(shown == 0 ? 0 : 1L << shown);
+  }
+
   /** Puts a cell that is at the end of its life just after {@code row}, for a scan to pass over. */
   CompletableFuture<?> plantAfter(long row) {
     return maxAge.isPositive()
@@ -74,7 +99,8 @@ final class ExpiringRows {
   ExpiryCounts countsOf(Team team) throws InterruptedException {
     return new ExpiryCounts(
         team.sum("the expiring cells", written.sum()),
-        team.sum("the expired cells", seenToExpire.sum()));
+        team.sum("the expired cells", seenToExpire.sum()),
+        team.max("the time off", timeOff.toSeconds()));
   }
 
   private void send(Crew crew, long gap, KeySpread spread, RandomGenerator random)
@@ -114,7 +140,8 @@ final class ExpiringRows {
             (answered, _) -> {
               Call put = Objects.requireNonNull(answered);
               long stampedBy = backMicros == 0 ? put.returned() : put.invoked();
-              return put.expiring(before + lifeNanos - SLACK, stampedBy + lifeNanos + SLACK);
+              return put.expiring(
+                  before + lifeNanos - SLACK, stampedBy + lifeNanos + SLACK + timeOff.toNanos());
             })
         .thenAccept(expiry -> written.add(expiry.outcome() == Call.Outcome.OK ? 1 : 0));
   }

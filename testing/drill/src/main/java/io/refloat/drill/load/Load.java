@@ -1,7 +1,5 @@
 package io.refloat.drill.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Preconditions;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
@@ -13,12 +11,9 @@ import io.refloat.drill.history.History;
 import io.refloat.drill.history.HistoryCheck;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.OperationCheck;
-import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.OwnerCheck;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Recorder;
-import io.refloat.drill.history.RetryWaits;
-import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.UnaskedCall;
@@ -54,8 +49,7 @@ import java.util.stream.Stream;
  * the plan's traffic.
  */
 public final class Load implements AutoCloseable {
-  private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(60);
-  private static final Duration OUTAGE_TICK = Duration.ofMillis(200);
+
   private static final int SIDE_TABLES = 2;
   private static final int SIDE_TABLE_SHARDS = 4;
   private static final int STRAIGHT_ROWS = 4;
@@ -210,6 +204,13 @@ public final class Load implements AutoCloseable {
     hasTraffic = true;
     traffic.start(crew, ownPartOf(plan.writesPerSecond()), Long.MAX_VALUE, random);
     expiring.start(crew, ownPartOf(plan.writesPerSecond()), spread, random);
+  }
+
+  /** For a cluster that may have been off, and so expires cells late. Called before any scan. */
+  public void allowForTimeOff() {
+    if (plan.schema().maxAge().isPositive()) {
+      expiring.allowForTimeOff(client.table(plan.table()), "time-off-" + team.member());
+    }
   }
 
   /** Of the whole team, whose members ask together. */
@@ -395,7 +396,12 @@ public final class Load implements AutoCloseable {
         environment, CHECK_THREADS, all, team.member(), team.size(), ledger.violations);
     History own = ledger.recorder.finish();
     // Stricter than on all histories, in which another member's answer would end an outage.
-    checkOutages(own, Stream.concat(operations.stream(), ofCluster.stream()).toList());
+    new AvailabilityCheck(
+            plan.table(), firstShards, Stream.concat(excused.stream(), fullScans.stream()).toList())
+        .check(
+            own,
+            Stream.concat(operations.stream(), ofCluster.stream()).toList(),
+            ledger.violations);
     return new LoadReport(
         team.gather("the violations", Violation.class, ledger.violations.list()),
         team.sum("the count of writes", acknowledgedWrites()),
@@ -403,22 +409,6 @@ public final class Load implements AutoCloseable {
         ofCluster,
         own,
         List.copyOf(fullScans));
-  }
-
-  /** Looks at each stretch that no split ever cut, so that a live half cannot hide a dead one. */
-  private void checkOutages(History history, List<TableCall> operations) {
-    var edges = new ArrayList<>(firstShards.stream().map(RowRange::first).toList());
-    for (TableCall call : operations) {
-      if (call.table().equals(plan.table()) && call.action() instanceof TableCall.Split split) {
-        RowKeys.parse(split.key().getBytes(UTF_8)).ifPresent(edges::add);
-      }
-    }
-    List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
-    List<RowRange> ranges = RowRange.cutAt(edges);
-    Outage.longest(history, ranges, notCounted, OUTAGE_TICK)
-        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
-    Outage.checkWaits(history, notCounted, LONGEST_OUTAGE, ledger.violations);
-    RetryWaits.check(history, ranges, notCounted, LONGEST_OUTAGE, ledger.violations);
   }
 
   /** Returns the load's own operations, and adds the cluster's to {@code ofCluster}. */

@@ -82,6 +82,9 @@ public sealed class Session implements AutoCloseable permits Stage {
     table = team.fromFirst("the new table", String.class, () -> createTable(plan));
     LoadPlan named = plan.withTable(table).withHistoryFile(history);
     load = Load.join(Environment.system(), clients, named, team);
+    if (!run.makesClusters()) {
+      load.allowForTimeOff();
+    }
     inspector = new Inspector(network, load::now);
   }
 

@@ -12,6 +12,7 @@ import io.refloat.drill.load.LoadSchema;
 import io.refloat.drill.load.RowStyle;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,27 @@ class ExpiringLoadTest {
             assertThat(load.verify().violations())
                 .extracting(Violation::promise)
                 .containsOnly(Promise.LATEST_WRITE);
+          }
+        });
+  }
+
+  @Test
+  void aClusterThatHasBeenOffMayExpireCellsLateByThatMuch() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("older", 1);
+          cluster.sleep(Duration.ofSeconds(5));
+          List.of("coordinator", "server-1", "server-2", "server-3").forEach(cluster::kill);
+          cluster.sleep(Duration.ofSeconds(24));
+          cluster.restartAll(cluster.storage);
+          cluster.sleep(Duration.ofSeconds(15));
+          try (Load load = loadOn(cluster, WEEK)) {
+            load.allowForTimeOff();
+            load.startTraffic();
+            cluster.sleep(Duration.ofSeconds(45));
+
+            assertThat(load.verify().violations()).isEmpty();
+            assertThat(load.expiryCounts().excusedLatenessS()).isEqualTo(32);
           }
         });
   }
