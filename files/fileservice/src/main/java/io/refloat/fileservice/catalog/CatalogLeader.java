@@ -50,6 +50,7 @@ final class CatalogLeader implements AutoCloseable {
   private final Environment environment;
   private final NodeLiveness liveness;
   private final NodeChangeFeed news;
+  private final AcknowledgedLengths acknowledged;
   private final Repair repair;
   private final List<Metrics.Gauge> gauges;
   private volatile boolean closed;
@@ -65,6 +66,7 @@ final class CatalogLeader implements AutoCloseable {
     this.environment = environment;
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
+    this.acknowledged = new AcknowledgedLengths(leadership);
     this.repair =
         new Repair(
             leadership,
@@ -114,6 +116,7 @@ final class CatalogLeader implements AutoCloseable {
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.newBuilder()
         .setRepair(leadership.state().repairPolicy().toProto())
+        .addAllRecorded(acknowledged.heard(heartbeat.getAcknowledgedList()))
         .build();
   }
 
@@ -222,6 +225,9 @@ final class CatalogLeader implements AutoCloseable {
         environment.sleep(NodeLiveness.TICK);
         liveness.tick();
         news.tick();
+        if (ticks % AcknowledgedLengths.TICKS_BETWEEN_RECORDS == 0) {
+          acknowledged.record();
+        }
         if (ticks % NodeLiveness.TICKS_A_SECOND == 0) {
           repair.secondHasPassed();
         }

@@ -125,7 +125,8 @@ final class ChainReader implements LogReader {
   private boolean findLive(Duration whole) {
     long start = environment.nanos();
     if (cursor != null
-        && chain.open().contains(cursor.segment())
+        && !cursor.segment().hasSealed()
+        && chain.stillHas(cursor.segment())
         && watchCurrent(cursor.segment(), whole)) {
       return true;
     }
@@ -198,7 +199,7 @@ final class ChainReader implements LogReader {
       return from.next();
     } catch (StorageException e) {
       reload();
-      boolean outdated = !chain.log().getSegmentsList().contains(from.segment());
+      boolean outdated = !chain.stillHas(from.segment());
       if (outdated) {
         cursor = null;
       }

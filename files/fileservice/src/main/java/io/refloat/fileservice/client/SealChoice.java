@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.protocol.files.RevokeReply.Standing;
+import io.refloat.protocol.files.Segment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  *       only when no copy is left to ask.
  * </ul>
  *
+ * <p>More disks may be bad after all, so no choice is shorter than what the catalog knows to have
+ * been acknowledged.
+ *
  * @param holders the nodes that have all of {@code frames}
  */
 record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witnessed) {
@@ -28,9 +32,13 @@ record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witness
   private static final Comparator<FrameRange> BY_LENGTH =
       Comparator.comparingLong(FrameRange::length);
 
-  /** Empty if more of the segment's {@code copies} must be heard, or none that is left can help. */
-  static Optional<SealChoice> from(List<Testimony> heard, int copies) {
-    Optional<FrameRange> witnessed = withStanding(heard, Standing.WITNESS).min(BY_LENGTH);
+  /** Empty if more of the segment's copies must be heard, or none that is left can help. */
+  static Optional<SealChoice> from(List<Testimony> heard, Segment segment) {
+    int copies = segment.getCopiesCount();
+    Predicate<FrameRange> isLongEnough = frames -> frames.length() >= segment.getAcknowledged();
+    // A machine that is restored together with its memory still takes itself for a witness.
+    Optional<FrameRange> witnessed =
+        withStanding(heard, Standing.WITNESS).filter(isLongEnough).min(BY_LENGTH);
     long intact = withStanding(heard, Standing.FOUND).count();
     boolean enoughWithoutWitness =
         intact >= 2 || (intact == 1 && heard.size() == copies && copies > 1);
@@ -40,6 +48,7 @@ record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witness
                 enoughWithoutWitness
                     ? heard.stream().map(Testimony::frames).max(BY_LENGTH)
                     : Optional.empty())
+        .filter(isLongEnough)
         .map(frames -> new SealChoice(frames, holdersOf(frames, heard), witnessed.isPresent()));
   }
 

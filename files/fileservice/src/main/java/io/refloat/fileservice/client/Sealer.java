@@ -58,7 +58,7 @@ final class Sealer {
     CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(open, FileNodeInfo::alive);
     int asked = answers.awaited().size();
     List<Testimony> heard = hearAll(answers);
-    return heard.size() == asked && SealChoice.from(heard, open.getCopiesCount()).isEmpty();
+    return heard.size() == asked && SealChoice.from(heard, open).isEmpty();
   }
 
   private Optional<SegmentChain> seal(
@@ -160,7 +160,7 @@ final class Sealer {
       RevokeReply reply = answer.get().reply();
       if (reply != null) {
         heard.add(testimonyOf(answer.get().from(), reply));
-        choice = SealChoice.from(heard, segment.getCopiesCount());
+        choice = SealChoice.from(heard, segment);
       }
       if (choice.isPresent()) {
         limit = limitFor(choice.get(), answers.awaited(), nodes.environment().since(start));
@@ -169,14 +169,29 @@ final class Sealer {
     if (choice.isPresent() && needsCopying(choice.get())) {
       answers.awaited().forEach(nodes.health()::suspect);
     }
+    return choice.orElseThrow(() -> refusal(segment, heard));
+  }
+
+  private static StorageException refusal(Segment segment, List<Testimony> heard) {
+    boolean allHeard = heard.size() == segment.getCopiesCount();
+    long longest =
+        heard.stream().mapToLong(it -> it.frames().length()).max().orElse(Long.MAX_VALUE);
     String name = "segment " + SegmentId.of(segment.getId());
-    return choice.orElseThrow(
-        () ->
-            heard.size() == segment.getCopiesCount()
-                ? new StorageException(
-                    Reason.CORRUPT, "every copy of " + name + " is missing or damaged")
-                : new StorageException(
-                    Reason.UNAVAILABLE, "too few copies of " + name + " answer"));
+    String why;
+    if (longest < segment.getAcknowledged()) {
+      why =
+          "%d bytes of %s were acknowledged, but its copies on %s have at most %d: those disks have lost writes"
+              .formatted(
+                  segment.getAcknowledged(),
+                  name,
+                  heard.stream().map(it -> it.node().name()).sorted().toList(),
+                  longest);
+    } else if (allHeard) {
+      why = "every copy of " + name + " is missing or damaged";
+    } else {
+      why = "too few copies of " + name + " answer";
+    }
+    return new StorageException(allHeard ? Reason.CORRUPT : Reason.UNAVAILABLE, why);
   }
 
   private CompletionQueue<FileNodeInfo, RevokeReply> revoke(

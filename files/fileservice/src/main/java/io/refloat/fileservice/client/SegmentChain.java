@@ -32,6 +32,14 @@ record SegmentChain(StoragePath path, Log log) {
     return log.getSegmentsList().stream().filter(segment -> !segment.hasSealed()).toList();
   }
 
+  /** Whether it has the segment in that state and on those nodes, however far it has grown. */
+  boolean stillHas(Segment segment) {
+    return log.getSegmentsList().stream()
+        .filter(now -> now.getId().equals(segment.getId()))
+        .anyMatch(
+            now -> now.equals(segment.toBuilder().setAcknowledged(now.getAcknowledged()).build()));
+  }
+
   /** Whether nothing can change any more. */
   boolean isFinal() {
     return log.getFenced() && open().isEmpty();

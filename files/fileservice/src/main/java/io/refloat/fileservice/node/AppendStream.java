@@ -176,7 +176,10 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     long before = written.length();
     boolean sync = false;
     for (AppendRequest request : group) {
-      to.copy.recordAcknowledged(FrameRange.of(request.getAcknowledged()));
+      FrameRange acknowledged = FrameRange.of(request.getAcknowledged());
+      if (to.copy.recordAcknowledged(acknowledged) && to.copy.forLog()) {
+        host.store().unrecorded().put(to.segment, acknowledged.length());
+      }
       write(to, request);
       sync |= request.getSync();
     }

@@ -32,6 +32,7 @@ final class CopyStore {
   private final CopyFolder folder;
   private final RandomGenerator tokens;
   private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
+  private final UnrecordedLengths unrecorded = new UnrecordedLengths();
   private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
   private final Set<SegmentId> syncFailed = ConcurrentHashMap.newKeySet();
 
@@ -72,6 +73,10 @@ final class CopyStore {
 
   Optional<LiveCopy> live(SegmentId segment) {
     return Optional.ofNullable(live.get(segment));
+  }
+
+  UnrecordedLengths unrecorded() {
+    return unrecorded;
   }
 
   /** Destroys the token, and stops being a witness. */

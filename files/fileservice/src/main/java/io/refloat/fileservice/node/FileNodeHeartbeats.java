@@ -21,7 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the catalog that this node is alive, where it is, and which copies need repair. */
+/**
+ * Tells the catalog that this node is alive, where it is, which copies need repair, and how far the
+ * logs on it are acknowledged.
+ */
 final class FileNodeHeartbeats {
   private static final Logger log = LoggerFactory.getLogger(FileNodeHeartbeats.class);
 
@@ -112,6 +115,7 @@ final class FileNodeHeartbeats {
         .setTight(disk.room() != DiskSpace.AMPLE)
         .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
+    heartbeat.addAllAcknowledged(store.unrecorded().toReport());
     try {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new FolderIdentity(self.getName(), heartbeat.getCatalog()));
@@ -122,6 +126,7 @@ final class FileNodeHeartbeats {
       if (heard) {
         pace.follow(reply.getRepair());
         reports.forEach(unreported::remove);
+        store.unrecorded().markRecorded(reply.getRecordedList());
       } else if (!reply.getNamesake().equals(namesake)) {
         log.warn("Cannot join while another {} runs at {}", self.getName(), reply.getNamesake());
       }

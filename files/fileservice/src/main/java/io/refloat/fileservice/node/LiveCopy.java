@@ -80,18 +80,19 @@ final class LiveCopy {
     return synced;
   }
 
-  /** Passes on the writer's word of what all copies have synced. */
-  void recordAcknowledged(FrameRange frames) {
+  /** Passes on the writer's word of what all copies have synced, and says whether it is news. */
+  boolean recordAcknowledged(FrameRange frames) {
     List<Follower> satisfied;
     synchronized (this) {
       if (frames.length() <= acknowledged.length() || frames.length() > synced.length()) {
-        return;
+        return false;
       }
       acknowledged = frames;
       satisfied = followers.stream().filter(follower -> follower.entry < frames.end()).toList();
       followers.removeAll(satisfied);
     }
     satisfied.forEach(follower -> follower.news.complete(frames));
+    return true;
   }
 
   /** What is acknowledged, as soon as that reaches {@code entry}. The caller may end the wait. */

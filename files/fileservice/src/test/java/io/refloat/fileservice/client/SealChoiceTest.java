@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.RevokeReply.Standing;
+import io.refloat.protocol.files.Segment;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,16 @@ class SealChoiceTest {
     assertThat(end(says(MISSING, 0), says(FOUND, 2))).isEmpty();
     assertThat(end(says(DAMAGED, 1), says(FOUND, 2))).isEmpty();
     assertThat(end(says(MISSING, 0), says(DAMAGED, 1), says(MISSING, 0))).isEmpty();
-    assertThat(SealChoice.from(List.of(says(MISSING, 0), says(FOUND, 2)), 2)).isPresent();
+    assertThat(SealChoice.from(List.of(says(MISSING, 0), says(FOUND, 2)), segment(2, 0)))
+        .isPresent();
+  }
+
+  @Test
+  void noCopiesOutweighWhatIsOnRecordAsAcknowledged() {
+    assertThat(endIfFiveAreOnRecord(says(FOUND, 4), says(FOUND, 4), says(FOUND, 4))).isEmpty();
+    assertThat(endIfFiveAreOnRecord(says(WITNESS, 4))).isEmpty();
+    assertThat(endIfFiveAreOnRecord(says(WITNESS, 4), says(WITNESS, 6))).contains(6L);
+    assertThat(endIfFiveAreOnRecord(says(FOUND, 4), says(FOUND, 5))).contains(5L);
   }
 
   @Test
@@ -61,7 +73,18 @@ class SealChoiceTest {
   }
 
   private static Optional<SealChoice> choose(Testimony... heard) {
-    return SealChoice.from(List.of(heard), 3);
+    return SealChoice.from(List.of(heard), segment(3, 0));
+  }
+
+  private static Optional<Long> endIfFiveAreOnRecord(Testimony... heard) {
+    return SealChoice.from(List.of(heard), segment(3, 500)).map(choice -> choice.frames().end());
+  }
+
+  private static Segment segment(int copies, long acknowledged) {
+    return Segment.newBuilder()
+        .addAllCopies(Collections.nCopies(copies, Copy.getDefaultInstance()))
+        .setAcknowledged(acknowledged)
+        .build();
   }
 
   private static Optional<Long> end(Testimony... heard) {

@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 final class CatalogStateMachine extends BaseStateMachine {
   private static final Logger log = LoggerFactory.getLogger(CatalogStateMachine.class);
 
+  /** A larger command counts as several changes, so that the log is bounded in bytes too. */
+  private static final int BYTES_OF_A_CHANGE = 256;
+
   private final CatalogState state;
   private final RaftFolder folder;
   private final RaftLogDirectorySync logNames;
@@ -54,7 +57,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private LogEntryProto configuration;
   private RaftPosition applied;
   private LogEntryProto configurationWhenApplied;
-  private long nextSnapshotIndex;
+  private long changesSinceSnapshot;
   private volatile @Nullable SnapshotFile snapshot;
   private volatile @Nullable Thread writer;
   private volatile boolean closed;
@@ -77,7 +80,6 @@ final class CatalogStateMachine extends BaseStateMachine {
     this.onLeadershipChange = onLeadershipChange;
     this.failure = failure;
     this.configuration = found == null ? LogEntryProto.getDefaultInstance() : found.configuration();
-    this.nextSnapshotIndex = applied.index() + snapshotEvery;
     this.configurationWhenApplied = configuration;
     this.snapshot = found;
     setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
@@ -111,7 +113,9 @@ final class CatalogStateMachine extends BaseStateMachine {
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       applied = new RaftPosition(entry.getTerm(), entry.getIndex());
       configurationWhenApplied = configuration;
-      if (entry.getIndex() >= nextSnapshotIndex && mayBeginToWrite()) {
+      changesSinceSnapshot +=
+          Math.max(entry.getStateMachineLogEntry().getLogData().size() / BYTES_OF_A_CHANGE, 1);
+      if (changesSinceSnapshot >= snapshotEvery && mayBeginToWrite()) {
         writer = environment.startDedicated("catalog-snapshot", freeze());
       }
       return CompletableFuture.completedFuture(reply);
@@ -218,7 +222,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private Runnable freeze() {
     applying.lock();
     try {
-      nextSnapshotIndex = applied.index() + snapshotEvery;
+      changesSinceSnapshot = 0;
       SnapshotFile file = SnapshotFile.in(folder.files(), applied, configurationWhenApplied);
       var frozen = new FrozenState(state);
       return () -> write(file, frozen);
@@ -237,7 +241,8 @@ final class CatalogStateMachine extends BaseStateMachine {
       }
       // Some log stays, so that a follower that is only a little behind need not copy everything.
       RaftLog raftLog = getServer().join().getDivision(RaftNames.GROUP).getRaftLog();
-      raftLog.purge(file.last().index() - snapshotEvery);
+      raftLog.purge(
+          Math.max(file.last().index() - snapshotEvery, older == null ? 0 : older.last().index()));
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         log.error("Cannot write {}; the log is kept instead", file.path(), e);

@@ -15,6 +15,7 @@ import io.refloat.protocol.files.CreateLogRequest;
 import io.refloat.protocol.files.DeleteRequest;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.FenceRequest;
+import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.RepairSettings;
@@ -27,7 +28,9 @@ import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.CountAbsence;
 import io.refloat.protocol.files.group.MoveCopies;
+import io.refloat.protocol.files.group.RecordAcknowledged;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,6 +54,7 @@ public interface CatalogChange {
       case ADD_SEGMENTS -> addSegments(command.getAddSegments());
       case FENCE -> fence(command.getFence());
       case SEAL -> seal(command.getSeal());
+      case RECORD_ACKNOWLEDGED -> recordAcknowledged(command.getRecordAcknowledged());
       case TRIM -> trim(command.getTrim());
       case DELETE -> delete(command.getDelete());
       case ADVANCE_GENERATION -> advanceGeneration(command.getAdvanceGeneration());
@@ -124,6 +128,17 @@ public interface CatalogChange {
 
   private static boolean isUnused(CatalogState state, SegmentId id) {
     return state.namespace().segment(id) instanceof Open open && open.unused();
+  }
+
+  private static CatalogChange recordAcknowledged(RecordAcknowledged request) {
+    var lengths = new LinkedHashMap<SegmentId, Long>();
+    for (HeldCopy each : request.getSegmentsList()) {
+      lengths.put(SegmentId.of(each.getSegment()), CatalogWire.length(each.getLength()));
+    }
+    return state -> {
+      lengths.forEach(state.namespace()::acknowledge);
+      return reply(Outcome.OK);
+    };
   }
 
   private static CatalogChange trim(TrimRequest request) {

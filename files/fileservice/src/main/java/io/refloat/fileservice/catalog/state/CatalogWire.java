@@ -76,7 +76,7 @@ public final class CatalogWire {
     }
     switch (segment) {
       case Sealed sealed -> message.setSealed(sealed.frames().toProto());
-      case Open open -> message.setUnused(open.unused());
+      case Open open -> message.setUnused(open.unused()).setAcknowledged(open.acknowledged());
     }
     return message.build();
   }
@@ -104,7 +104,12 @@ public final class CatalogWire {
     require(segment.getCopiesCount() > 0, "an open segment has no copies");
     List<Long> tokens = segment.getCopiesList().stream().map(Copy::getToken).toList();
     return new Open(
-        SegmentId.of(segment.getId()), nodesOf(segment), tokens, false, segment.getUnused());
+        SegmentId.of(segment.getId()),
+        nodesOf(segment),
+        tokens,
+        false,
+        segment.getUnused(),
+        length(segment.getAcknowledged()));
   }
 
   static Sealed sealed(Segment segment) {
@@ -115,6 +120,11 @@ public final class CatalogWire {
         "a segment's extent is out of range");
     require(extent.getLength() == 0 || segment.getCopiesCount() > 0, "a segment has no copies");
     return new Sealed(SegmentId.of(segment.getId()), nodesOf(segment), FrameRange.of(extent));
+  }
+
+  public static long length(long bytes) {
+    require(bytes >= 0, "a segment's length is out of range");
+    return bytes;
   }
 
   static List<String> nodes(List<String> names) {

@@ -218,6 +218,16 @@ public final class Namespace {
     return Outcome.OK;
   }
 
+  /** Notes that an open segment holds at least {@code length} acknowledged bytes. */
+  synchronized void acknowledge(SegmentId id, long length) {
+    String path = ids.pathOf(id);
+    if (path != null && entries.get(path) instanceof StoredLog log) {
+      entries.put(
+          path,
+          log.changing(s -> s instanceof Open o && o.id().equals(id) ? o.acknowledge(length) : s));
+    }
+  }
+
   /** Notes that a node has restarted, and so has forgotten the token of every open segment. */
   synchronized void abandonOpenSegmentsOn(String node) {
     for (String path : logsWithOpenSegments()) {

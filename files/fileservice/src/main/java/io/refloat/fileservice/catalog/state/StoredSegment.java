@@ -16,16 +16,26 @@ public sealed interface StoredSegment {
    * @param tokens one for each of {@code nodes}
    * @param abandoned whether one of the nodes has restarted, so that no append can succeed any more
    * @param unused whether its writer has yet to ask for leave to append, so that it must be empty
+   * @param acknowledged bytes that every copy had synced, and so the least that a seal may keep
    */
   record Open(
-      SegmentId id, List<String> nodes, List<Long> tokens, boolean abandoned, boolean unused)
+      SegmentId id,
+      List<String> nodes,
+      List<Long> tokens,
+      boolean abandoned,
+      boolean unused,
+      long acknowledged)
       implements StoredSegment {
     Open abandon() {
-      return new Open(id, nodes, tokens, true, unused);
+      return new Open(id, nodes, tokens, true, unused, acknowledged);
     }
 
     Open use() {
-      return new Open(id, nodes, tokens, abandoned, false);
+      return new Open(id, nodes, tokens, abandoned, false, acknowledged);
+    }
+
+    Open acknowledge(long length) {
+      return new Open(id, nodes, tokens, abandoned, unused, Math.max(acknowledged, length));
     }
   }
 

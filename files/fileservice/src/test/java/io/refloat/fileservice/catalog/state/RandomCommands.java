@@ -16,7 +16,7 @@ public record RandomCommands(Random random, int era) {
     int number = random.nextInt(5_000);
     String path = "name-" + number;
     Id log = Id.newBuilder().setEra(era).setRandom(number).build();
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(14)) {
       case 0, 1 -> command.getCommitFileBuilder().setPath(path).setFile(sealed(number, 0));
       case 2 -> command.getCreateLogBuilder().setPath(path).setLog(log);
       case 3 ->
@@ -36,6 +36,12 @@ public record RandomCommands(Random random, int era) {
               .setVersion(number % 10)
               .addAllNames(List.of("a", "b", path))
               .addAllMembers(List.of(0, 1, 2));
+      case 12 ->
+          command
+              .getRecordAcknowledgedBuilder()
+              .addSegmentsBuilder()
+              .setSegment(open(number, 1).getId())
+              .setLength(random.nextInt(100));
       default ->
           command
               .getRecordNodeBuilder()

@@ -4,58 +4,24 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Losses that take two bad disks among one segment's copies, and how near to them all holds. */
-class BeyondTheModelTest {
+/** A cluster of two racks goes on in one while the other is silent. */
+class TwoRacksTest {
   private static final StoragePath LOG = new StoragePath("log");
 
   @TempDir Path scratch;
 
+  /** The limit of the fault model: it takes two lost disks among the same copies. */
   @Test
-  @KnownBug(id = "K34", failsWith = "Expecting code to raise a throwable")
-  void twoOldDisksDoNotPassForAShorterLog() {
-    RepairScenario.run(
-        scratch,
-        3,
-        3,
-        it -> {
-          loseTheSixthEntryOnTwoDisks(it);
-          startTheOldDisks(it);
-
-          assertThatThrownBy(() -> it.client.fenceLog(LOG)).isInstanceOf(StorageException.class);
-        });
-  }
-
-  @Test
-  void norWhileTheThirdNodeRunsOnASlowDisk() {
-    RepairScenario.run(
-        scratch,
-        3,
-        3,
-        it -> {
-          loseTheSixthEntryOnTwoDisks(it);
-          FileNodeHost third = it.service.fileNodes.getLast();
-          third.start();
-          it.driver.sleep(SECOND.dividedBy(2));
-          third.disk().setLatency(SECOND.dividedBy(4));
-          startTheOldDisks(it);
-
-          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
-        });
-  }
-
-  @Test
-  @KnownBug(id = "K38", failsWith = "cannot read segment")
-  void whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem() {
+  void whatOneRackOfTwoAcknowledgedIsListedAsLostIfAllOfItsDisksAre() {
     RepairScenario.run(
         scratch,
         2,
@@ -63,15 +29,27 @@ class BeyondTheModelTest {
         it -> {
           List<FileNodeHost> first = List.of(it.node("file-node-1"), it.node("file-node-3"));
           List<FileNodeHost> second = List.of(it.node("file-node-2"), it.node("file-node-4"));
+          LogWriter writer = it.startLog(LOG, 5);
           second.forEach(node -> node.process().pause());
           it.driver.sleep(SECOND.multipliedBy(3));
+          writer.append(new byte[1]).join();
           it.write(1, 1_000);
+          StoragePath file = it.files.removeFirst();
+          it.service.clients.getLast().kill();
           for (FileNodeHost node : first) {
             node.kill();
+            node.files().wipe();
+            node.start();
           }
           second.forEach(node -> node.process().resume());
 
-          assertThat(it.client.openFile(it.files.getFirst()).read(0, 1).remaining()).isOne();
+          assertThatThrownBy(() -> it.client.openFile(file).read(0, 1))
+              .isInstanceOf(StorageException.class);
+          assertThatThrownBy(() -> it.client.fenceLog(LOG)).isInstanceOf(StorageException.class);
+          it.await(60, status -> status.getRepair().getLost() >= 2);
+          assertThat(it.client.listLost("", 9))
+              .extracting(LostData::path)
+              .containsExactly(file, LOG);
         });
   }
 
@@ -110,29 +88,5 @@ class BeyondTheModelTest {
           }
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
         });
-  }
-
-  /** Leaves all three nodes down. */
-  private static void loseTheSixthEntryOnTwoDisks(RepairScenario it)
-      throws IOException, InterruptedException {
-    LogWriter writer = it.startLog(LOG, 5);
-    List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
-    for (FileNodeHost node : old) {
-      node.files().save();
-    }
-    writer.append(new byte[1]).join();
-    it.service.clients.getLast().kill();
-    for (FileNodeHost node : it.service.fileNodes) {
-      node.kill();
-    }
-    for (FileNodeHost node : old) {
-      node.files().rollBack();
-    }
-  }
-
-  private static void startTheOldDisks(RepairScenario it) throws IOException {
-    for (FileNodeHost node : it.service.fileNodes.subList(0, 2)) {
-      node.start();
-    }
   }
 }

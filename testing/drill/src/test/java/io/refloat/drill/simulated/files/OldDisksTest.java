@@ -1,0 +1,183 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.LostData;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several disks of a log's last segment go back in time, so that they lack its sixth entry. */
+class OldDisksTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  /** The write falls on various moments between two heartbeats, and between two records. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 110, 220, 330, 440})
+  void twoAreAnErrorAfterAPowerCutAndTheWholeCopyMendsTheLogWhenItReturns(int phaseMillis) {
+    run(
+        it -> {
+          it.driver.sleep(Duration.ofMillis(phaseMillis));
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, SECOND);
+          start(old);
+
+          assertRefused(it);
+          it.await(120, status -> status.getRepair().getLost() > 0);
+          assertThat(it.client.listLost("", 9)).extracting(LostData::path).containsExactly(LOG);
+
+          it.service.fileNodes.getLast().start();
+          it.await(60, status -> status.getRepair().getLost() == 0);
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+          it.await(60, RepairScenario::isWhole);
+          it.service.fileNodes.getLast().kill();
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  /** As when no disk honours a sync. */
+  @Test
+  void threeAreAnErrorUntilAnOperatorSettlesForWhatIsLeft() {
+    run(
+        it -> {
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), it.service.fileNodes, SECOND);
+          start(it.service.fileNodes);
+
+          assertRefused(it);
+          it.await(60, status -> status.getRepair().getLost() > 0);
+          it.client.acceptLoss(Set.of(LOG));
+          assertThat(it.entriesIn(LOG, it.client.salvageLog(LOG))).isEqualTo(5);
+        });
+  }
+
+  @Test
+  void oneOldAndOneEmptyAreAnErrorInALogThatWentOnWithTwoCopies() {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-1").process().pause();
+          loseTheSixthEntryInAPowerCut(it, writer, List.of(it.node("file-node-2")), SECOND);
+          it.node("file-node-3").files().wipe();
+          start(it.service.fileNodes);
+
+          assertRefused(it);
+        });
+  }
+
+  @Test
+  void whatWasAcknowledgedWithoutACatalogIsRecordedOnceThereIsOne() {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          save(old);
+          killTheCatalog(it);
+          writer.append(new byte[1]).join();
+          it.driver.sleep(SECOND);
+          it.service.clients.getLast().kill();
+          it.service.consensus.members().forEach(CatalogHost::start);
+          it.status();
+          it.driver.sleep(SECOND.multipliedBy(2));
+          cutThePower(it, old);
+          start(old);
+
+          assertRefused(it);
+        });
+  }
+
+  /**
+   * The limit of the fault model. Every disk in reach is just as it would be had the sixth entry
+   * never been written, and in that history the fence must end.
+   */
+  @Test
+  void twoThatLackOnlyWhatIsNotYetOnRecordPassForAShorterLog() {
+    run(
+        it -> {
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, Duration.ZERO);
+          start(old);
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+        });
+  }
+
+  @Test
+  void butNotWhileTheThirdNodeRunsOnASlowDisk() {
+    run(
+        it -> {
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, Duration.ZERO);
+          it.status();
+          FileNodeHost third = it.service.fileNodes.getLast();
+          third.start();
+          it.driver.sleep(SECOND.dividedBy(2));
+          third.disk().setLatency(SECOND.dividedBy(4));
+          start(old);
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  private void run(RepairScenario.Script script) {
+    RepairScenario.run(scratch, 3, 3, script);
+  }
+
+  private static void assertRefused(RepairScenario it) {
+    assertThatThrownBy(() -> it.client.fenceLog(LOG))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining("those disks have lost writes");
+  }
+
+  private static void loseTheSixthEntryInAPowerCut(
+      RepairScenario it, LogWriter writer, List<FileNodeHost> old, Duration afterTheWrite)
+      throws IOException, InterruptedException {
+    save(old);
+    writer.append(new byte[1]).join();
+    it.driver.sleep(afterTheWrite);
+    it.service.clients.getLast().kill();
+    cutThePower(it, old);
+  }
+
+  /** Only the catalog is started again. */
+  private static void cutThePower(RepairScenario it, List<FileNodeHost> old) throws IOException {
+    killTheCatalog(it);
+    for (FileNodeHost node : it.service.fileNodes) {
+      node.kill();
+    }
+    for (FileNodeHost node : old) {
+      node.files().rollBack();
+    }
+    it.service.consensus.members().forEach(CatalogHost::start);
+  }
+
+  private static void killTheCatalog(RepairScenario it) throws IOException {
+    for (CatalogHost member : it.service.consensus.members()) {
+      member.kill();
+    }
+  }
+
+  private static void save(List<FileNodeHost> nodes) throws IOException {
+    for (FileNodeHost node : nodes) {
+      node.files().save();
+    }
+  }
+
+  private static void start(List<FileNodeHost> nodes) throws IOException {
+    for (FileNodeHost node : nodes) {
+      node.start();
+    }
+  }
+}
