@@ -22,7 +22,9 @@ public final class HadoopPlugin implements HdfsPlugin {
   @Override
   public SharedStorage connect(URI folder, Environment environment) {
     UserGroupInformation.setConfiguration(configuration);
-    return new HdfsStorage(folder, configuration, environment);
+    var storage = new HdfsStorage(folder, configuration, environment);
+    storage.checkInBackground();
+    return storage;
   }
 
   @Override

@@ -1,11 +1,13 @@
 package io.refloat.hdfs;
 
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.log.HdfsFence;
 import io.refloat.hdfs.log.HdfsLogReader;
 import io.refloat.hdfs.log.HdfsLogWriter;
 import io.refloat.hdfs.log.LogDirectory;
 import io.refloat.hdfs.log.SegmentRecovery;
+import io.refloat.hdfs.log.TrialFence;
 import io.refloat.hdfs.names.GenerationCounters;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.hdfs.names.HdfsTree;
@@ -47,6 +49,8 @@ public final class HdfsStorage implements SharedStorage {
   private static final Logger log = LoggerFactory.getLogger(HdfsStorage.class);
   private static final Duration TIDY_EVERY = Duration.ofHours(1);
   private static final Duration WATCH_RACKS_EVERY = Duration.ofSeconds(1);
+  private static final Backoff BETWEEN_CHECKS =
+      new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
   private static final Duration CLOSING_TIME = Duration.ofSeconds(1);
 
   /** Each log has a bounded number of calls under way, and none may wait for another's. */
@@ -60,10 +64,17 @@ public final class HdfsStorage implements SharedStorage {
   private final Set<HdfsLogWriter> writers = ConcurrentHashMap.newKeySet();
   private final HdfsSpace space;
   private final SegmentRecovery recovery;
+  private final StartupCheck startupCheck;
   private final Thread tidier;
   private final Thread rackWatcher;
+  private volatile boolean closed;
 
-  /** Asks nobody yet. {@code address} is like {@code hdfs://NAMENODE:PORT/FOLDER}. */
+  /**
+   * Waits for nobody. It writes no log, so that its process serves nothing, until the {@link
+   * StartupCheck} has passed.
+   *
+   * @param address is like {@code hdfs://NAMENODE:PORT/FOLDER}
+   */
   public HdfsStorage(URI address, Configuration configuration, Environment environment) {
     String folder = address.getPath() == null ? "" : address.getPath().replaceFirst("/+$", "");
     if (!"hdfs".equals(address.getScheme()) || address.getHost() == null || folder.isEmpty()) {
@@ -81,8 +92,15 @@ public final class HdfsStorage implements SharedStorage {
     this.counters = new GenerationCounters(root);
     this.space = new HdfsSpace(tree.client(), folder, configuration, environment);
     this.recovery = new SegmentRecovery(root, environment, THREADS);
+    this.startupCheck =
+        new StartupCheck(root, folder, new TrialFence(root, recovery, environment, THREADS));
     this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
     this.rackWatcher = environment.start("hdfs-racks", this::watchRacksUntilInterrupted);
+  }
+
+  /** So that a standby says at once what is wrong, and has nothing to check when it takes over. */
+  void checkInBackground() {
+    environment.start("hdfs-startup-check", this::checkUntilPassed);
   }
 
   @Override
@@ -107,10 +125,17 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public LogWriter createLog(StoragePath path) {
+    HdfsCall<Optional<LogDirectory>> create =
+        () -> {
+          startupCheck.requireSightOfFullDisks();
+          return LogDirectory.create(root, path, false);
+        };
     LogDirectory directory =
-        HdfsCall.about(path, () -> LogDirectory.create(root, path, false))
+        HdfsCall.about(path, create)
             .orElseThrow(() -> new StorageException(Reason.ALREADY_EXISTS, path + " exists"));
-    var writer = new HdfsLogWriter(directory, recovery, environment, THREADS);
+    var writer =
+        new HdfsLogWriter(
+            directory, recovery, environment, THREADS, startupCheck::requireWorkingFence);
     writers.add(writer);
     writer.stopped().thenRun(() -> writers.remove(writer));
     return writer;
@@ -189,6 +214,7 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public void close() {
+    closed = true;
     tidier.interrupt();
     rackWatcher.interrupt();
     space.close();
@@ -220,6 +246,23 @@ public final class HdfsStorage implements SharedStorage {
             () ->
                 new StorageException(
                     Reason.NOT_FOUND, "no such " + (isLog ? "log: " : "file: ") + path));
+  }
+
+  private void checkUntilPassed() {
+    try {
+      for (int attempt = 1; !closed; attempt++) {
+        try {
+          startupCheck.requireSightOfFullDisks();
+          startupCheck.requireWorkingFence();
+          return;
+        } catch (IOException | StorageException e) {
+          log.error("Cannot serve yet: {}", HdfsCall.failure(address, e).getMessage());
+          environment.sleep(BETWEEN_CHECKS.after(attempt));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void watchRacksUntilInterrupted() {

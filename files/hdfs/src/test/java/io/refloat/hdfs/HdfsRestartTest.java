@@ -73,6 +73,13 @@ class HdfsRestartTest {
   }
 
   private record Crashed(TestLog log, String file, LocatedBlock block) {
+    /** More than an old copy has is on record for its last segment. */
+    static Crashed withItsLengthOnRecord(String name) throws IOException {
+      TestLog log = new TestLog(hdfs, name + "/log");
+      log.writeAndCrashOnceRecorded(ENTRIES * CHUNK_BYTES);
+      return new Crashed(log, log.files().getLast(), log.lastBlock());
+    }
+
     /** A writer leaves a segment whose sync is slow, but each harm is meant for all the entries. */
     static Crashed inItsFirstSegment(String name) throws IOException {
       for (int attempt = 1; ; attempt++) {
@@ -301,6 +308,34 @@ class HdfsRestartTest {
           .hasMessageContaining("too few sound copies");
     } finally {
       hdfs.start(holders.subList(2, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  @Test
+  void twoOldCopiesAreRefusedIfMoreIsOnRecordAndTheWholeOneMendsTheLog() throws IOException {
+    Crashed crashed = Crashed.withItsLengthOnRecord("recorded");
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    inflict(Harm.TWO_ARE_OLD, crashed.block());
+    hdfs.start(holders.subList(0, 2));
+    assertRefusedUntilTheseReturn(crashed, holders.subList(2, 3));
+  }
+
+  @Test
+  void soIsALoneOldCopyThatPassesForCurrent() throws IOException {
+    Crashed crashed = Crashed.withItsLengthOnRecord("clock-recorded");
+    List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
+    assertRefusedUntilTheseReturn(crashed, holders.subList(1, 3));
+  }
+
+  private static void assertRefusedUntilTheseReturn(Crashed crashed, List<String> away)
+      throws IOException {
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(away);
     }
     crashed.log().assertWholeOnceFenced(storage);
   }

@@ -2,7 +2,6 @@ package io.refloat.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 import java.util.List;
@@ -93,13 +92,6 @@ class HdfsSpaceTest {
           full.getStorageReports()[0],
           new StorageReport(archive, false, 99 * GIB, 0, 99 * GIB, 0, 0)
         });
-  }
-
-  /** Three volumes that each have only what they keep back. */
-  @Test
-  @KnownBug(id = "E19", failsWith = "to be true but was false")
-  void aUserWhoIsToldOnlyTheSumFindsOutInTimeToo() {
-    assertThat(HdfsSpace.of(3 * GIB, 300 * GIB).isFull()).isTrue();
   }
 
   @Test

@@ -1,8 +1,10 @@
 package io.refloat.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.refloat.environment.Environment;
+import io.refloat.hdfs.log.AcknowledgedLength;
 import io.refloat.hdfs.log.HdfsLogWriter;
 import io.refloat.hdfs.log.LogDirectory;
 import io.refloat.hdfs.log.SegmentRecovery;
@@ -15,12 +17,15 @@ import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /** A log whose writer has a client of its own, so that it can crash. Entries hold their numbers. */
@@ -43,7 +48,7 @@ final class TestLog {
     var root = new StoreRoot(tree, environment, hdfs.address(), "/store");
     directory = LogDirectory.create(root, path, false).orElseThrow();
     var recovery = new SegmentRecovery(root, environment, THREADS);
-    writer = new HdfsLogWriter(directory, recovery, environment, THREADS);
+    writer = new HdfsLogWriter(directory, recovery, environment, THREADS, () -> {});
   }
 
   CompletableFuture<Long> append() {
@@ -86,8 +91,39 @@ final class TestLog {
     }
   }
 
-  /** Leaves its segment open. */
+  /** Leaves its segment open, as it is before the NameNode has a record of its length. */
   void crash() throws IOException {
+    stopWriter();
+    try (HdfsTree other = hdfs.tree()) {
+      String open = HdfsTree.pathOf(directory.inode()) + "/open";
+      for (HdfsFileStatus file : other.list(open).orElse(List.of())) {
+        other
+            .client()
+            .setXAttr(
+                HdfsTree.pathOf(file.getFileId()),
+                AcknowledgedLength.ATTRIBUTE,
+                new byte[Long.BYTES],
+                EnumSet.allOf(XAttrSetFlag.class));
+      }
+    }
+  }
+
+  /**
+   * Appends until so many bytes are on record for a segment with three copies, and leaves it open.
+   */
+  void writeAndCrashOnceRecorded(int bytes) throws IOException {
+    await()
+        .atMost(TestHdfs.PATIENCE)
+        .until(() -> write(5).recordedBytes() >= bytes && lastBlock().getLocations().length == 3);
+    stopWriter();
+  }
+
+  private long recordedBytes() throws IOException {
+    byte[] value = tree.client().getXAttrs(files().getLast()).get(AcknowledgedLength.ATTRIBUTE);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  private void stopWriter() throws IOException {
     tree.segmentClient().closeAllFilesBeingWritten(true);
     tree.close();
     writer.close();

@@ -19,7 +19,9 @@ public interface HdfsPlugin {
     return AddOns.load("hdfs", HdfsPlugin.class);
   }
 
-  /** A client of the store in the folder that an {@code hdfs://} address names. Asks nobody yet. */
+  /**
+   * A client of the store in the folder that an {@code hdfs://} address names. Waits for nobody.
+   */
   SharedStorage connect(URI folder, Environment environment);
 
   /** Runs a local cluster's NameNode in this process, and formats its folder if that is empty. */

@@ -40,6 +40,11 @@ public final class HdfsLogWriter implements LogWriter {
     }
   }
 
+  /** Fails if nothing may be written. */
+  public interface Precondition {
+    void require() throws IOException, InterruptedException;
+  }
+
   private final LogDirectory directory;
   private final Environment environment;
   private final HdfsSegmentChain chain;
@@ -57,13 +62,18 @@ public final class HdfsLogWriter implements LogWriter {
 
   /** {@code threads} run Hadoop's blocking calls, and must never queue them. */
   public HdfsLogWriter(
-      LogDirectory directory, SegmentRecovery recovery, Environment environment, Executor threads) {
+      LogDirectory directory,
+      SegmentRecovery recovery,
+      Environment environment,
+      Executor threads,
+      Precondition precondition) {
     this.directory = directory;
     this.environment = environment;
     this.chain =
         new HdfsSegmentChain(directory, recovery, environment, threads, this::requireNotClosed);
     this.work = new Signal(environment);
-    environment.startDedicated("hdfs-log " + directory.name(), this::writeUntilStopped);
+    environment.startDedicated(
+        "hdfs-log " + directory.name(), () -> writeUntilStopped(precondition));
   }
 
   @Override
@@ -110,8 +120,9 @@ public final class HdfsLogWriter implements LogWriter {
     return stopped;
   }
 
-  private void writeUntilStopped() {
+  private void writeUntilStopped(Precondition precondition) {
     try {
+      precondition.require();
       while (true) {
         requireNotClosed();
         work.await(LOOK_EVERY);
@@ -120,7 +131,7 @@ public final class HdfsLogWriter implements LogWriter {
       }
     } catch (StorageException e) {
       fail(e);
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       fail(HdfsCall.failure(directory.name(), e));
     } finally {
       chain.close();

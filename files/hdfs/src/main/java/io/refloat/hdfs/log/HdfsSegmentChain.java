@@ -43,6 +43,7 @@ final class HdfsSegmentChain {
   private final Runnable beforeWaiting;
   private final Signal news;
   private final SparePipelines spares;
+  private final AcknowledgedLength acknowledged;
   private final Metrics.Counter moves;
   private final List<SegmentFile> segments = new CopyOnWriteArrayList<>();
   private @Nullable SegmentPipeline current;
@@ -71,6 +72,7 @@ final class HdfsSegmentChain {
     this.threads = threads;
     this.news = new Signal(environment);
     this.spares = recovery.newSearch(news::raise);
+    this.acknowledged = new AcknowledgedLength(directory.tree(), environment, threads);
     this.moves =
         environment
             .metrics()
@@ -95,6 +97,7 @@ final class HdfsSegmentChain {
       }
       pipeline = move(pipeline, better.get(), first, start);
     }
+    pipeline.reportTo(acknowledged);
     if (!pipeline.isFull() && !wantsBetter(pipeline)) {
       spares.dismiss();
     }
@@ -143,6 +146,7 @@ final class HdfsSegmentChain {
   /** Closes the last segment, which makes a later fence quick. It may take long. */
   void close() {
     closed = true;
+    acknowledged.close();
     spares.dismiss();
     if (current != null && currentFile != null) {
       retire(current, currentFile, SegmentRecovery.UNKNOWN_END);

@@ -39,6 +39,13 @@ public record LogDirectory(StoreRoot root, StoragePath name, long inode) {
   public static Optional<LogDirectory> create(StoreRoot root, StoragePath name, boolean fenced)
       throws IOException {
     String staged = root.stagingPath();
+    LogDirectory log = stage(root, staged, name, fenced);
+    return root.publish(staged, name) ? Optional.of(log) : Optional.empty();
+  }
+
+  /** An empty log at the path {@code staged}, which has yet to be given its name. */
+  static LogDirectory stage(StoreRoot root, String staged, StoragePath name, boolean fenced)
+      throws IOException {
     root.tree().mkdir(staged);
     root.tree().mkdir(staged + (fenced ? State.SEALED : State.OPEN).child());
     long inode =
@@ -46,9 +53,7 @@ public record LogDirectory(StoreRoot root, StoragePath name, long inode) {
             .stat(staged)
             .orElseThrow(() -> new IOException(staged + " has gone"))
             .getFileId();
-    return root.publish(staged, name)
-        ? Optional.of(new LogDirectory(root, name, inode))
-        : Optional.empty();
+    return new LogDirectory(root, name, inode);
   }
 
   HdfsTree tree() {

@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.StorageType;
@@ -64,12 +65,30 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   }
 
   /**
-   * Makes sure that this DataNode acknowledges nothing more, and that its copy can be read.
+   * Makes sure that this DataNode acknowledges nothing more, and reads its copy. A rival that
+   * closes the copy moves its files, which fails a call that is under way with any of several
+   * errors. A copy is closed only once, so a second try tells that from a bad disk.
    *
    * @param stamp a generation stamp that the NameNode issued after the segment's. A DataNode that
    *     reported any other could keep a restarted NameNode in safe mode
    */
-  Found stopAndUnlock(long stamp) throws IOException {
+  Found stopAndRead(boolean open, long stamp, VerifiedChunks chunks) throws IOException {
+    try {
+      return stopAndReadOnce(open, stamp, chunks);
+    } catch (HeldByRival | InterruptedIOException heldOrSilent) {
+      throw heldOrSilent;
+    } catch (IOException _) {
+      return stopAndReadOnce(open, stamp, chunks);
+    }
+  }
+
+  private Found stopAndReadOnce(boolean open, long stamp, VerifiedChunks chunks)
+      throws IOException {
+    Found found = open ? stopAndUnlock(stamp) : Found.DOUBTFUL;
+    return found == Found.NOTHING || readInto(chunks) ? found : Found.DOUBTFUL;
+  }
+
+  private Found stopAndUnlock(long stamp) throws IOException {
     if (disconnectWriter()) {
       return Found.CURRENT;
     }
@@ -96,11 +115,15 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
     }
   }
 
-  /** Only makes sure that it acknowledges nothing more. The stamp given here is never stored. */
+  /** Only makes sure that it acknowledges nothing more. */
   void stop() throws IOException {
-    if (disconnectWriter()) {
-      return;
+    if (!disconnectWriter()) {
+      stopAsDataNode();
     }
+  }
+
+  /** The same, by a call that DataNodes make of each other. The stamp is never stored. */
+  void stopAsDataNode() throws IOException {
     try (var dataNode = connectAsDataNode()) {
       dataNode.initReplicaRecovery(recovering(Long.MAX_VALUE));
     } catch (RemoteException e) {
@@ -145,7 +168,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   }
 
   /** Says whether every chunk was sound. Hadoop's own readers give up at the first that is not. */
-  boolean readInto(VerifiedChunks chunks) throws IOException {
+  private boolean readInto(VerifiedChunks chunks) throws IOException {
     int length = Math.toIntExact(visibleLength());
     if (length < 0) {
       throw new HeldByRival();

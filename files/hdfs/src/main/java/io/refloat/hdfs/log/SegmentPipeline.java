@@ -121,6 +121,11 @@ final class SegmentPipeline {
         : other.hasHungDisk();
   }
 
+  /** To be called when a sync has succeeded, and before the next. */
+  void reportTo(AcknowledgedLength acknowledged) {
+    acknowledged.advance(out.getFileId(), bytes);
+  }
+
   boolean isFull() {
     return bytes >= FULL_BYTES;
   }

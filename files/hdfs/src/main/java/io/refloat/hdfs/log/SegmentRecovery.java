@@ -28,6 +28,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 
 /**
  * Ends a segment that its writer has not closed: stops the pipeline, reads the copies, and writes
@@ -94,16 +95,22 @@ public final class SegmentRecovery {
 
   /** Returns once nothing more can be acknowledged from the segment. One DataNode is enough. */
   void stop(SegmentFile segment) throws IOException, InterruptedException {
-    var stopped = new CompletableFuture<Void>();
+    requireOfAny(segment, SegmentCopy::stop);
+  }
+
+  /** Fails unless {@code call} succeeds on some copy of the segment. */
+  void requireOfAny(SegmentFile segment, ConsumerRaisingIOE<SegmentCopy> call)
+      throws IOException, InterruptedException {
+    var done = new CompletableFuture<Void>();
     List<String> failures =
         askAll(
             copiesOf(segment, tree.client().getLocatedBlocks(segment.path(), 0)),
             copy -> {
-              copy.stop();
-              stopped.complete(null);
+              call.accept(copy);
+              done.complete(null);
               return true;
             });
-    if (!stopped.isDone()) {
+    if (!done.isDone()) {
       throw new IOException("no DataNode of " + segment.name() + " has answered: " + failures);
     }
   }
@@ -176,19 +183,27 @@ public final class SegmentRecovery {
     }
     // Where the end is known and was not reached, acknowledged entries are missing.
     boolean mayBeAll = end == UNKNOWN_END || end == segment.first();
-    if (found && reached && !whole.followed() && mayBeAll) {
+    if (found && reached && !whole.followed() && mayBeAll && reachesRecord(whole, segment)) {
       return whole.bytes();
     }
     if (complete) {
-      throw new StorageException(
-          Reason.CORRUPT,
-          "no copy of the segment %s is whole. If no disk with a better one can be had, %s"
-              .formatted(segment.name(), log.howToAcceptLoss()));
+      throw noWholeCopy(log, segment);
     }
     throw new IOException(
         ("too few sound copies of the segment %s can be read to know where it ends. If its other"
                 + " DataNodes are lost for good, %s. Failures: %s")
             .formatted(segment.name(), log.howToAcceptLoss(), failures));
+  }
+
+  private boolean reachesRecord(WholeBatches whole, SegmentFile segment) throws IOException {
+    return whole.bytes().remaining() >= AcknowledgedLength.of(tree, segment);
+  }
+
+  private static StorageException noWholeCopy(LogDirectory log, SegmentFile segment) {
+    return new StorageException(
+        Reason.CORRUPT,
+        "no copy of the segment %s is whole. If no disk with a better one can be had, %s"
+            .formatted(segment.name(), log.howToAcceptLoss()));
   }
 
   private List<String> readCopies(
@@ -204,10 +219,7 @@ public final class SegmentRecovery {
         copy -> {
           Found found;
           try {
-            found = blocks.isUnderConstruction() ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
-            if (found != Found.NOTHING && !copy.readInto(chunks)) {
-              found = Found.DOUBTFUL;
-            }
+            found = copy.stopAndRead(blocks.isUnderConstruction(), stamp, chunks);
           } catch (SegmentCopy.HeldByRival e) {
             quorum.noteRival();
             throw e;
