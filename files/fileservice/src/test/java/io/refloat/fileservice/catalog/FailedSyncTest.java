@@ -20,18 +20,19 @@ class FailedSyncTest {
   void aChangeWhoseSyncFailedIsNotAcknowledgedUntilItWouldSurviveAPowerCut() throws Exception {
     Path source = Path.of("src/test/c/failed_sync.c").toAbsolutePath();
     run(new ProcessBuilder("gcc", "-shared", "-fPIC", "-o", "shim.so", source.toString()));
+    Address member = LocalCatalog.freeAddress();
     var java =
         new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
             "-XX:TieredStopAtLevel=1",
             "-cp",
             System.getProperty("java.class.path"),
-            UntilThePowerCut.class.getName());
+            UntilThePowerCut.class.getName(),
+            member.toString());
     java.environment().put("LD_PRELOAD", root.resolve("shim.so").toString());
     run(java);
     assertThat(root.resolve("fail")).as("a sync has failed").doesNotExist();
 
-    Address member = Address.parse(Files.readString(root.resolve("address")));
     try (var catalog = new LocalCatalog(root, List.of(member), s -> s).startAll()) {
       assertThat(catalog.names()).containsExactly("early", "late");
     }
@@ -52,9 +53,10 @@ class FailedSyncTest {
   static final class UntilThePowerCut {
     private UntilThePowerCut() {}
 
-    static void main() throws IOException {
-      try (var catalog = LocalCatalog.started(Path.of("").toAbsolutePath(), 1)) {
-        Files.writeString(Path.of("address"), catalog.members().getFirst().toString());
+    static void main(String[] arguments) throws IOException {
+      List<Address> members = List.of(Address.parse(arguments[0]));
+      try (var catalog =
+          new LocalCatalog(Path.of("").toAbsolutePath(), members, s -> s).startAll()) {
         catalog.create("early");
         Files.createFile(Path.of("fail"));
         catalog.create("late");

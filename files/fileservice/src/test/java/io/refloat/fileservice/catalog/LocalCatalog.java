@@ -22,14 +22,18 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.files.group.TermRequest;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -40,6 +44,8 @@ public final class LocalCatalog implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Address CLIENT = new Address("client", 1);
+
+  private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
   private final Path root;
   private final UnaryOperator<CatalogSettings> tuning;
@@ -68,12 +74,16 @@ public final class LocalCatalog implements AutoCloseable {
   /**
    * From below the ports that the system hands out, so that it stays free across a restart, and
    * below those that local clusters and their tests claim, which look free until their nodes start.
+   * Tests run in several processes, so the port's UDP twin is held as a claim until this one ends.
    */
   public static Address freeAddress() {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(1_100, 9_000);
-      try (var socket = new ServerSocket(port)) {
-        return new Address("127.0.0.1", socket.getLocalPort());
+      try {
+        // The claim comes first, since even a look at another's port could make its start fail.
+        CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        new ServerSocket(port).close();
+        return new Address("127.0.0.1", port);
       } catch (IOException taken) {
         Thread.onSpinWait();
       }

@@ -45,6 +45,7 @@ final class Peers {
   private final Network network;
   private final Environment environment;
   private final ElectionTimeout electionTimeout;
+  private final OwnPauses ownPauses;
   private final LeaderReachability callBacks;
 
   Peers(
@@ -59,6 +60,7 @@ final class Peers {
     this.network = network;
     this.environment = environment;
     this.electionTimeout = new ElectionTimeout(environment);
+    this.ownPauses = new OwnPauses(environment);
     this.callBacks = new LeaderReachability(environment.nanos());
   }
 
@@ -72,6 +74,10 @@ final class Peers {
 
   ElectionTimeout electionTimeout() {
     return electionTimeout;
+  }
+
+  OwnPauses ownPauses() {
+    return ownPauses;
   }
 
   /** Every member that we have heard of, but ourselves. */

@@ -289,6 +289,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
 
   /** Fails if Ratis has. A catalog's id is its cluster's, and is known once its log has begun. */
   private void look(RatisInstance running) throws IOException {
+    peers.ownPauses().noteRunning();
     running.requireSound();
     disk.requireSameDirectory();
     if (running.catalogId() != 0) {

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -22,6 +23,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Where we depart from Ratis's defaults, and why. */
 final class RaftTuning {
   private static final int BYTES_PER_ENTRY = 32;
+  private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
 
   private RaftTuning() {}
 
@@ -41,14 +43,23 @@ final class RaftTuning {
    * Makes a division that has yet to start go by {@code timeout}. Ratis asks its properties anew at
    * each use, but has no way to give it others, hence the reflection.
    */
-  static void follow(ElectionTimeout timeout, RaftServer.Division division) {
+  static void follow(ElectionTimeout timeout, OwnPauses pauses, RaftServer.Division division) {
     try {
       field(division, "divisionProperties")
-          .set(division, new Adaptive(timeout, division.properties()));
+          .set(division, new Adaptive(timeout, pauses, division.getInfo(), division.properties()));
       // The first election has fixed timeouts of its own, and is the one on the coldest JVM.
       ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this version of Ratis keeps its timeouts elsewhere", e);
+    }
+  }
+
+  /** A deposed leader may hold the only log that can win, so it must not sit out for long. */
+  static void standAgainSoon(RaftServer.Division division) {
+    try {
+      field(division, "leaderStepDownWaitTime").set(division, millis(1000));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this version of Ratis keeps that wait elsewhere", e);
     }
   }
 
@@ -73,10 +84,11 @@ final class RaftTuning {
       Rpc.setFirstElectionTimeoutMin(properties, millis(10));
       Rpc.setFirstElectionTimeoutMax(properties, millis(20));
     }
-    // A deposed leader may hold the only log that can win, so it must not sit out for ten seconds.
-    LeaderElection.setLeaderStepDownWaitTime(properties, millis(1000));
+    // A leader resigns after a pause of this length. See standAgainSoon for the setting's other
+    // use.
+    LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
     // By default, a pause of a minute closes the server.
-    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
   }
 
   private static void tuneLog(RaftProperties properties, int snapshotEvery) {
@@ -96,16 +108,20 @@ final class RaftTuning {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 
-  private record Adaptive(ElectionTimeout timeout, DivisionProperties fixed)
+  private record Adaptive(
+      ElectionTimeout timeout, OwnPauses pauses, DivisionInfo member, DivisionProperties fixed)
       implements DivisionProperties {
     @Override
     public TimeDuration minRpcTimeout() {
       return millis(timeout.current().toMillis());
     }
 
+    /** This is also how long a leader goes without replies before it steps down. */
     @Override
     public TimeDuration maxRpcTimeout() {
-      return upperBound(timeout.current());
+      TimeDuration usual = upperBound(timeout.current());
+      Duration paused = pauses.endedWithin(Duration.ofMillis(usual.toLong(TimeUnit.MILLISECONDS)));
+      return member.isLeader() ? usual.add(millis(paused.toMillis())) : usual;
     }
 
     @Override

@@ -91,8 +91,9 @@ final class RatisInstance implements AutoCloseable {
             .build();
     try {
       this.division = server.getDivision(RaftNames.GROUP);
+      RaftTuning.standAgainSoon(division);
       if (members.size() != 1) {
-        RaftTuning.follow(peers.electionTimeout(), division);
+        RaftTuning.follow(peers.electionTimeout(), peers.ownPauses(), division);
       }
       server.start();
     } catch (IOException | RuntimeException e) {
