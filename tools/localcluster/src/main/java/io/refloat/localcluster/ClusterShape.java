@@ -24,7 +24,8 @@ public record ClusterShape(
       catalogMembers = racks >= 5 ? 5 : 3;
     }
     if (catalogMembers < 3 || catalogMembers > 9 || catalogMembers % 2 == 0) {
-      throw new IllegalArgumentException("a catalog has 3, 5, 7 or 9 members");
+      throw new IllegalArgumentException(
+          "a catalog has 3, 5, 7 or 9 members, not " + catalogMembers);
     }
     storage = Objects.requireNonNullElse(storage, StorageKind.FILE_SERVICE);
   }
@@ -37,6 +38,18 @@ public record ClusterShape(
   /** With five members of the catalog if each can have a rack of its own, and otherwise three. */
   public ClusterShape(int racks, int servers, int fileNodes, int coordinators) {
     this(racks, servers, fileNodes, coordinators, 0);
+  }
+
+  /**
+   * The fewest members of the catalog that bear a lost rack and one restart together. On under
+   * three racks no number does, and five bear a lost member and a restart.
+   */
+  public static int safeCatalogMembers(int racks) {
+    return switch (racks) {
+      case 3 -> 9;
+      case 4 -> 7;
+      default -> 5;
+    };
   }
 
   /** The file service and nothing else. */

@@ -168,22 +168,16 @@ final class CatalogLeader implements AutoCloseable {
 
   ReplaceMemberReply replace(ReplaceMemberRequest request)
       throws InterruptedException, ExecutionException, TimeoutException {
-    Address leaving = Address.parse(request.getOldMember());
-    Address joining = Address.parse(request.getNewMember());
-    List<Address> before = leadership.roster().members();
-    List<Address> after = before.stream().map(m -> m.equals(leaving) ? joining : m).toList();
-    if (before.size() == 1) {
-      throw new IllegalArgumentException("the only member of a catalog cannot be replaced");
-    }
-    if (before.contains(leaving) == before.contains(joining)) {
-      throw new IllegalArgumentException(
-          "the old member must be one of %s, and the new one must not".formatted(before));
-    }
-    if (before.contains(leaving)) {
-      requireRunning(joining);
+    var change =
+        new MembershipChange(
+            leadership.roster().members(),
+            request.getLeavingList().stream().map(Address::parse).toList(),
+            request.getJoiningList().stream().map(Address::parse).toList());
+    for (Address member : change.mustBeRunning()) {
+      requireRunning(member);
     }
     // A repeated request changes nothing here, but still waits for the first to be committed.
-    environment.await(leadership.changeMembers(before, after), patience);
+    environment.await(leadership.changeMembers(change.before(), change.after()), patience);
     return ReplaceMemberReply.getDefaultInstance();
   }
 

@@ -6,12 +6,33 @@ import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** On three or four racks, one rack holds two of the five members. */
+/** On three or four racks, one rack holds several members. */
 class FewRacksTest {
   @TempDir Path root;
+
+  @ParameterizedTest
+  @CsvSource({"7, 2", "9, 3"})
+  void enoughMembersBearTheLossOfTheLeadersRackAndOneRestart(int members, int inARack) {
+    try (var catalog = LocalCatalog.started(root, members)) {
+      catalog.create("before");
+      Address leader = catalog.leader();
+      List<Address> others = catalog.membersOtherThan(leader);
+      catalog.stop(leader);
+      others.subList(0, inARack - 1).forEach(catalog::stop);
+      catalog.stop(others.getLast());
+      catalog.create("meanwhile");
+      catalog.start(others.getLast());
+      catalog.awaitJoined(others.getLast());
+
+      assertThat(catalog.names()).containsExactly("before", "meanwhile");
+    }
+  }
 
   @Test
   @KnownBug(id = "K11", failsWith = "its disk may be an old one")

@@ -15,11 +15,31 @@ import picocli.CommandLine.Parameters;
     name = "catalog",
     description = "Look at or change the members of the file service's catalog.",
     footer = "refloat catalog status",
-    subcommands = {CatalogGroupCommand.Status.class, CatalogGroupCommand.Replace.class})
+    subcommands = {
+      CatalogGroupCommand.Status.class,
+      CatalogGroupCommand.Replace.class,
+      CatalogGroupCommand.Add.class,
+      CatalogGroupCommand.Remove.class
+    })
 public final class CatalogGroupCommand {
   /** Does something with the catalog, and then shows its status. */
   abstract static class WithCatalog extends CatalogSubcommand {
     void change(CatalogClient catalog) {}
+
+    final void changeMembers(CatalogClient catalog, List<Address> leaving, List<Address> joining) {
+      // The catalog cannot tell a mistyped OLD from the repeat of a change that is done.
+      List<String> members =
+          catalog.status(PATIENCE).getMembersList().stream()
+              .map(CatalogStatus.Member::getAddress)
+              .toList();
+      for (Address member : leaving) {
+        if (!members.contains(member.toString())) {
+          throw new CommandFailure(member + " is not a member; the members are " + members);
+        }
+      }
+      output().progress("waiting for the members to catch up");
+      catalog.changeMembers(leaving, joining, Duration.ofSeconds(30));
+    }
 
     @Override
     final void run(CatalogClient catalog) {
@@ -53,16 +73,43 @@ public final class CatalogGroupCommand {
 
     @Override
     void change(CatalogClient catalog) {
-      // The catalog cannot tell a mistyped OLD from the repeat of a replacement that is done.
-      List<String> members =
-          catalog.status(PATIENCE).getMembersList().stream()
-              .map(CatalogStatus.Member::getAddress)
-              .toList();
-      if (!members.contains(leaving.toString())) {
-        throw new CommandFailure(leaving + " is not a member; the members are " + members);
-      }
-      output().progress("waiting for " + joining + " to catch up");
-      catalog.replaceMember(leaving, joining, Duration.ofSeconds(30));
+      changeMembers(catalog, List.of(leaving), List.of(joining));
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = {
+        "Grow the catalog to 5, 7 or 9 members, while it serves. Add fewer than it has.",
+        "First start each new one with an empty disk, and with the old members and itself in"
+            + " --catalog. Running nodes learn of them by themselves; give them to those started later."
+      },
+      footer = "refloat catalog add d:7100 e:7100 --catalog a:7100,b:7100,c:7100")
+  static final class Add extends WithCatalog {
+    @Parameters(arity = "1..*", paramLabel = "NEW", description = "HOST:PORT of those that join.")
+    private List<Address> joining;
+
+    @Override
+    void change(CatalogClient catalog) {
+      changeMembers(catalog, List.of(), joining);
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = {
+        "Shrink the catalog to 3, 5 or 7 members, while it serves.",
+        "All that stay must be running. Afterwards stop those that have left, and take them out of"
+            + " --catalog for nodes that are started later."
+      },
+      footer = "refloat catalog remove d:7100 e:7100 --catalog a:7100,b:7100,c:7100")
+  static final class Remove extends WithCatalog {
+    @Parameters(arity = "1..*", paramLabel = "OLD", description = "HOST:PORT of those that leave.")
+    private List<Address> leaving;
+
+    @Override
+    void change(CatalogClient catalog) {
+      changeMembers(catalog, leaving, List.of());
     }
   }
 

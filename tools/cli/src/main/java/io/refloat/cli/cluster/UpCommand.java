@@ -49,7 +49,9 @@ final class UpCommand extends Subcommand {
   @Option(
       names = "--catalog-members",
       paramLabel = "N",
-      description = "Default: 5. Of 3, one that restarts while another is down must wait for it.")
+      description =
+          "3, 5, 7 or 9. Default: enough to bear a lost rack and a restart together, which is 9 on"
+              + " three racks, 7 on four, and otherwise 5.")
   private @Nullable Integer catalogMembers;
 
   @Option(
@@ -85,7 +87,13 @@ final class UpCommand extends Subcommand {
       throw new CommandFailure("a local cluster makes its own certificates; give --tls");
     }
     int rackCount = requireNonNullElse(racks, 5);
-    var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2, 5);
+    var usual =
+        new ClusterShape(
+            rackCount,
+            Math.max(rackCount, 3),
+            Math.max(rackCount, 4),
+            2,
+            ClusterShape.safeCatalogMembers(rackCount));
     LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual), tls);
     if (tls && local.credentials(AccessRole.NODE).isEmpty()) {
       throw new CommandFailure("a local cluster uses TLS only if --tls was given when it was new");

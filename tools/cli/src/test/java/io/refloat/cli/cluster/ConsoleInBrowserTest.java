@@ -37,7 +37,7 @@ class ConsoleInBrowserTest {
 
   @BeforeAll
   void start() throws IOException {
-    Invocation up = refloat("cluster", "up", "--racks=4", "--servers=5");
+    Invocation up = refloat("cluster", "up", "--racks=4", "--servers=5", "--catalog-members=5");
     refloat("table", "create", "metrics", "--family=m", "--shards=120");
     console = refloat("status", "--json").json().get("console").asText();
     assertThat(up.out()).contains(console);

@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With a real process for each node. */
 class LocalClusterTest {
@@ -99,9 +101,10 @@ class LocalClusterTest {
                     .contains("no leader", "may be an old one", paused));
   }
 
-  @Test
-  void theUsualCatalogBearsALostRackAndARestartTogether() throws Exception {
-    succeed("cluster up --servers 3 --coordinators 2");
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --racks 3"})
+  void theUsualCatalogBearsALostRackAndARestartTogether(String racks) throws Exception {
+    succeed("cluster up --servers 3 --coordinators 2" + racks);
     LocalCluster cluster = LocalCluster.open(folder);
     succeed("table create t --family f --shards 3");
     succeed("put t 0 f:q low");
@@ -114,6 +117,15 @@ class LocalClusterTest {
 
     assertThat(succeed("scan t --tsv").out()).contains("low", "high");
     assertThat(succeed("status --json").json().get("warnings")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 15})
+  void statusHasNothingAgainstTheUsualCatalog(int racks) throws Exception {
+    int members = ClusterShape.safeCatalogMembers(racks);
+    LocalCluster.openOrCreate(folder, new ClusterShape(racks, racks, racks, 2, members));
+
+    assertThat(succeed("status").out()).contains("catalog-" + members).doesNotContain("can leave");
   }
 
   @Test

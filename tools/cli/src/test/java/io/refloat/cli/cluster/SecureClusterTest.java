@@ -68,7 +68,8 @@ class SecureClusterTest {
 
   @BeforeAll
   static void start() {
-    succeed("cluster up --tls --racks 3 --servers 2 --file-nodes 3 --coordinators 1");
+    succeed(
+        "cluster up --tls --racks 3 --servers 2 --file-nodes 3 --coordinators 1 --catalog-members 5");
     succeed("table create t --family f --shards 2");
     succeed("put t row f:q secret");
   }

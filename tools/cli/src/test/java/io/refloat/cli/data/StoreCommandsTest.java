@@ -35,7 +35,7 @@ class StoreCommandsTest {
 
   @BeforeAll
   static void up() {
-    succeed("cluster up --racks 3 --servers 3 --file-nodes 3 --coordinators 1");
+    succeed("cluster up --racks 3 --servers 3 --file-nodes 3 --coordinators 1 --catalog-members 5");
   }
 
   @AfterAll

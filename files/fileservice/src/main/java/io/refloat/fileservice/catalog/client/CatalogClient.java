@@ -127,14 +127,22 @@ public final class CatalogClient {
 
   /** Puts {@code newMember}, which must be running, in the place of {@code oldMember}. */
   public void replaceMember(Address oldMember, Address newMember, Duration patience) {
+    changeMembers(List.of(oldMember), List.of(newMember), patience);
+  }
+
+  /**
+   * Takes some members out and others in, at once, while the catalog serves. Those that join must
+   * be running, and if the catalog shrinks, so must all that stay.
+   */
+  public void changeMembers(List<Address> leaving, List<Address> joining, Duration patience) {
     call(
         CatalogAdminGrpc.getReplaceMethod(),
         ReplaceMemberRequest.newBuilder()
-            .setOldMember(oldMember.toString())
-            .setNewMember(newMember.toString())
+            .addAllLeaving(leaving.stream().map(Address::toString).toList())
+            .addAllJoining(joining.stream().map(Address::toString).toList())
             .build(),
         patience);
-    finder.learnOf(newMember);
+    joining.forEach(finder::learnOf);
   }
 
   private Duration slow() {
