@@ -27,7 +27,19 @@
           <groupId>org.codehaus.jackson</groupId>
           <artifactId>*</artifactId>
         </exclusion>
+        <exclusion>
+          <!-- It is no longer released, and has a vulnerable Jackson inside. -->
+          <groupId>org.apache.htrace</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <!-- HTrace's API, which YCSB calls, with nothing behind it. -->
+      <groupId>org.apache.hbase.thirdparty</groupId>
+      <artifactId>hbase-noop-htrace</artifactId>
+      <version>4.1.7</version>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 
@@ -56,7 +68,7 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeGroupIds>site.ycsb,org.apache.htrace</includeGroupIds>
+                  <includeGroupIds>site.ycsb,org.apache.hbase.thirdparty</includeGroupIds>
                   <outputDirectory>${refloat.lib}</outputDirectory>
                 </configuration>
               </execution>
