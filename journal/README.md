@@ -31,6 +31,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
 - [HDFS: how a log is fenced](hdfs-fencing.md)
 - [HDFS: silent DataNodes, and keeping Hadoop out of the way](hdfs-time-and-jars.md)
+- [The add-ons' libraries](add-on-libraries.md)
 
 ## Procedures and the coordinator
 
@@ -190,10 +191,14 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | fixed |
 | C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | fixed |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
+| C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | open |
+| C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | open |
+| E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | fixed |
 | E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](bug-hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](bug-hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
-| E50 | [On HDFS, rival fences once took two old copies for the whole log](bug-hdfs-rival-fences-took-two-old-copies.md) | open |
+| E50 | [On HDFS, rival fences once took two old copies for the whole log](bug-hdfs-rival-fences-took-two-old-copies.md) | fixed |
+| A1 | [On a secured HDFS no log could be fenced](bug-secured-hdfs-could-not-fence.md) | fixed |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | F14 | [A good leader of the catalog is unseated while most members cannot call out](bug-good-catalog-leader-is-unseated.md) | open |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
@@ -201,13 +206,14 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
+| A5 | [A pause of the catalog unseated its leader](bug-pause-unseated-the-catalogs-leader.md) | fixed |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](bug-starved-catalog-commits-nothing.md) | open |
 | K26 | [A flood or starvation can get a healthy server evicted](bug-floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](bug-deadly-shard-uses-up-servers.md) | open |
 | K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | open |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
-| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
-| K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
+| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | fixed, but for the last second |
+| K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | in the fault model |
 | K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |

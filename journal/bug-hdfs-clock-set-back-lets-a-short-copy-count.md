@@ -14,7 +14,8 @@ Acknowledged writes are gone with no error, and `refloat check` passes. It takes
 2. It is back within the 50 s that Hadoop allows for that, with its copy cut short.
 3. The NameNode's clock is set back, so that the log's last segment seems younger than the DataNode's new process.
 4. The NameNode has no trace of that. It has itself restarted since, or another has taken over, or every DataNode has reported its blocks anew, or the clock was ahead for only a short while.
-5. No other copy can be read when the log is fenced.
+5. No other copy can be read when the log is fenced, because their DataNodes are away. (Until [E50](bug-hdfs-rival-fences-took-two-old-copies.md) was fixed, a rival fence that held them was enough, which this page had missed.)
+6. The copy lacks only what the NameNode has no record of, which is the writer's last half second or so.
 
 To be safe, shut DataNodes down without `upgrade`. Their open copies then never count alone.
 
@@ -47,6 +48,9 @@ A user that is not HDFS's superuser sees only the notes on the segment's own Dat
 
 `HdfsRestartTest.aLoneCopyIsNotCurrentAfterAnUpgradeAndASetBackThatTheNameNodeRemembers` failed without it.
 We also ran the tester's script with both sound DataNodes kept away for a minute, and two empty ones to take new files. The fence waited for them, and 300 rows of 300 were found.
+
+**A record of the length.** The writer now has the NameNode [record how much is acknowledged](bug-two-old-disks-look-like-a-shorter-log.md), and a shorter copy is refused whatever the clocks say. That added the sixth condition.
+`HdfsRestartTest.soIsALoneOldCopyThatPassesForCurrent` failed without it. It is no cure, since a disk that drops its cache loses just that last moment.
 
 ## What it cost
 

@@ -1,16 +1,21 @@
 # Unless Refloat is HDFS's superuser, it can miss that the disks are full
 
-Id: E19. Status: open.
+Id: E19. Status: fixed, by refusing to run so.
 
 Found by: the developer, by reading, while fixing [E18](bug-hdfs-filled-up-with-no-refusal.md).
 
-## What a user sees
+## The problem
 
-If Refloat does not run as HDFS's superuser, and the volumes are small or all but one rack is full, puts are not refused in time. Logs then fail, and shards stay offline until there is room. The same holds for any user if the store's folder has a quota on space. Nothing is lost.
-Run as the superuser, or set `dfs.datanode.round-robin-volume-choosing-policy.additional-available-space` to 0 and keep the racks even. Put no quota on the folder.
+The NameNode tells other users only the sum of all free space, and not how many volumes or racks it is spread over. So with small volumes, or all but one rack full, puts were not refused in time. Logs then failed, and shards stayed offline until there was room.
+The same held for any user under a quota.
 
-## Why it is open
+## Options
 
-The NameNode tells other users only the sum of all free space, and not how many volumes or racks it is spread over. A cure could piece that together from the DataNodes that new blocks are offered. No fix was tried.
+We could piece the picture together from the DataNodes that new blocks are offered, and follow quotas too. That is a second way of measuring space, for a back end that is experimental, and was not built.
 
-`HdfsSpaceTest.aUserWhoIsToldOnlyTheSumFindsOutInTimeToo` shows the arithmetic, and is expected to fail.
+Instead [the check at each process's start](bug-secured-hdfs-could-not-fence.md) refuses any other user, and any quota on the store's folder or above it. `StartupCheckTest` has both, and failed without it.
+
+## What it costs
+
+A cluster that ran as another user must be given the superuser's group before it is upgraded. The NameNode has no cheap answer for a folder *without* a quota: it counts everything below it, once for each process that starts. We did not measure that on a large store.
+A quota that is set while the processes run is noticed only at their next start.

@@ -9,6 +9,9 @@ Found by: the independent hunt at `0c425d1a`.
 While one rack of three is away, logs go on with two copies. If one of those two nodes is then lost and the other restarts before repair has made a third, the log cannot be fenced and its shards stay offline.
 Nothing is lost. Start the lost node again, with an empty disk if its own is gone.
 
+That advice could itself lose writes with no error, if the restarted node's disk was an old one: the fence found 5 entries of 6. It is now refused, by [the record of each log's length](bug-two-old-disks-look-like-a-shorter-log.md),
+unless the old disk lacks only the last second.
+
 ## Why there is no cure
 
 The restarted node's disk may be an old one, and only the lost node could tell. To go on could lose acknowledged writes without a word. [The page of F3](bug-unused-spares-blocked-the-fence.md) has the argument.

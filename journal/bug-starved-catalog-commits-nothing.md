@@ -18,6 +18,8 @@ It is known only in part. Earlier runs took 27 s without any election, so about 
 but only to 3 s, and a longer delay teaches it nothing. So members that always take 6 s to answer never elect anybody.
 `ElectionTimeoutTest.membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat` shows that part in virtual time, and is expected to fail.
 
+Two causes of needless elections [have been cured since](bug-pause-unseated-the-catalogs-leader.md). The starved run was not repeated.
+
 ## Why it was not fixed
 
 No fix was tried. A higher limit would let such members elect a leader. But they cannot tell a long delay from a fault that has healed, so failovers after a fault would become as slow as that limit, and calls between members, which get 5 s, would have to grow with it.

@@ -1,6 +1,6 @@
 # A cluster of two racks acknowledges from one
 
-Id: K38. Status: open.
+Id: K38. Status: no design cures it, so it is stated in [the fault model](../docs/promises.md#past-the-fault-model).
 
 Found by: a review, by reading.
 
@@ -22,9 +22,12 @@ No design has a third choice. Let rack B be lost. Within 60 s the shards must ta
 A cluster that refused to start on two racks would only move the same choice to the operator, who would then call them one rack, and lose the copies in both that it keeps at all other times.
 
 Going on keeps all of the brief's promises about crashes. If the second rack only crashes, a read or a fence is refused, and is never answered from the rack that missed the writes. When it returns they are all there, and repair spreads them over both racks.
-`BeyondTheModelTest.whatOneRackOfTwoAcknowledgedIsRefusedWhileItIsAwayAndSpreadWhenItReturns` checks each of these, for a file and for a log.
+`TwoRacksTest.whatOneRackOfTwoAcknowledgedIsRefusedWhileItIsAwayAndSpreadWhenItReturns` checks each of these, for a file and for a log.
 
 Refusing would not even make two racks safe from the destruction of one. The catalog commits on a majority of its members, and one rack of two holds that majority by itself.
 [The earlier decision](storage-two-racks.md) lists the other options.
 
-`BeyondTheModelTest.whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem` shows the fault, and is expected to fail.
+We looked again at making refusal the default, which is one condition in `CopyPlacement.isDurable`. It would break the promised 60 s for a fault inside the model, to guard against one outside it. So it stays.
+
+`TwoRacksTest.whatOneRackOfTwoAcknowledgedIsListedAsLostIfAllOfItsDisksAre` pins the limit. The writes go on in one rack, and when its disks are wiped the loss is never silent: the read and the fence fail, and both names are listed as lost.
+It replaces a test that wanted the file to be read from the rack that never had it, and so could not have passed under either rule.

@@ -185,3 +185,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The shard's fixture `HostedShard`, and `ModelTest` | Every edit waited for the test's sync | A horizon with no edit ahead of it is durable at once. One more run, in which the clock steps back | As strict. The old runs have the same seeds and assertions |
 | The planted bug `expiry-by-wall-clock` | Patched the filter of every rewrite | Patches the agreed time | The change: only a compaction's horizon lets cells be dropped now. The same check catches it |
 | The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | Not yet reviewed |
+| `BeyondTheModelTest` (K34) | A known bug: two old disks, straight after the write, must be refused | `OldDisksTest`: refused a second after the write, in more cases, and with the catalog restarted too. With no delay it pins the shorter log | [No design passes the old one](bug-two-old-disks-look-like-a-shorter-log.md#what-is-left) |
+| `BeyondTheModelTest` (K38) | A known bug: a file must be read from the rack that was silent while it was written | `TwoRacksTest`: the read and the fence fail, and both are listed as lost | [No design passes the old one](bug-two-racks-acknowledge-from-one.md) |
+| `HdfsSpaceTest.aUserWhoIsToldOnlyTheSumFindsOutInTimeToo` (E19) | A known bug | `StartupCheckTest`: such a user is refused | [Such a user no longer runs](bug-hdfs-tells-other-users-only-a-sum.md) |
+| `TestLog.crash`, in the tests of HDFS | Left the segment open | Also erases the new record of its length | As strict. The record would have hidden the faults that those tests are for |
