@@ -13,4 +13,5 @@ A cluster has three racks, and one loses power. A write then waits 1.08 s, where
 In that seed the rack held a file node and a member of the catalog, and another rack's disk had been failing until a second before.
 On three racks [a writer needs the catalog in order to leave a rack](bug-unused-spares-blocked-the-fence.md), so it may have waited for an election. That is a guess: the wait was not traced, and no fix was tried. The limit is unchanged.
 
-**Test.** `FileServiceRunTest.noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower` runs that seed, and is expected to fail. Any change to the file service gives a seed another schedule, so it may come to pass with no cure.
+**Test.** There is none that fails today. `FileServiceRunTest.noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower` runs that seed, but [the catalog's new records](bug-two-old-disks-look-like-a-shorter-log.md) gave it another schedule, and it passes **with no cure**.
+We then scripted 90 power cuts of the leader's rack, most within a second of another node's pause, restart or failing disk. The append waited 0.27 to 0.68 s, so those two things together are not the whole cause.

@@ -3,7 +3,6 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.WaitTimes;
-import io.refloat.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,8 +26,8 @@ class FileServiceRunTest {
     assertThat(run(101)).isEqualTo(run(101));
   }
 
+  /** This seed showed the open bug F60, until the file service gave it another schedule. */
   @Test
-  @KnownBug(id = "F60", failsWith = "an append took")
   void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
     assertThat(run(4_200_773).acknowledgedWrites()).isPositive();
   }
