@@ -46,6 +46,7 @@ The main job is to bring a rack back within 0.5 s of the fault, on tables with a
 
 - A read that meets a cell which has expired since its shard's last horizon waits for a sync, and not only for a round trip. Reads of recent cells, and those whose range of timestamps begins above the limit, log nothing. At worst every read syncs, in shared appends, as on HDFS.
 - Such a read, or a compaction, leaves its shard with an edit to flush. An otherwise idle shard then gains one small file.
+- On full disks those reads go on, and each horizon takes some tens of bytes of the reserve, as the appends of idle servers do. Nothing bounds that but the number of cells that expire.
 - A shard that is closing can log nothing, so it refuses those reads, and the client tries the next owner.
 - A flush keeps expired cells that no horizon covers. The next compaction drops them.
 - A cell that a wrong clock made expire early is gone for good once a horizon covers it. Before, it showed again when the clock was mended, unless a rewrite had reached it.
@@ -61,6 +62,7 @@ A cell that has expired, but that no answer has left out, may still be shown by 
 4. **A read cannot log the time by which it read.** The time may have stepped back since, and puts may have followed. The horizon goes by a fresh reading under the lock, and a read that this does not cover is sent again.
 5. **Rewrites hide cells too.** A flush dropped an expired version whose predecessor, with the same timestamp, lay in an older file. After a step back the replaced value was the answer.
 6. **A limit that is being raised ends at each server's own time**, so what it hides needs a horizon like any other.
+7. **On full disks a flush was meant to make room.** So every shard with a horizon wrote a file every few seconds, which no compaction could merge, out of the reserve that a drop needs. Horizons alone now cause no such flush (`FullStorageTest`).
 
 ## Data from `eca08f7b`
 

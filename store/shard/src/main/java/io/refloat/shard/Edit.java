@@ -1,6 +1,10 @@
 package io.refloat.shard;
 
+import io.refloat.shard.edit.EditHeader;
+import io.refloat.shard.edit.HistoryEntry;
+import io.refloat.shard.edit.HorizonEdit;
 import io.refloat.shard.model.Outcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A change on its way to the log. Readers do not see it until it is applied. */
@@ -9,18 +13,25 @@ public final class Edit {
   private final long counter;
   private final byte[] bytes;
   private final Outcome.Decided decided;
+  private final boolean isHorizon;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
-  Edit(InFlightEdits inFlight, long counter, byte[] bytes, Outcome.Decided decided) {
+  Edit(InFlightEdits inFlight, long counter, byte[] bytes, HistoryEntry entry) {
     this.inFlight = inFlight;
     this.counter = counter;
     this.bytes = bytes;
-    this.decided = decided;
+    this.decided = entry instanceof EditHeader it ? it.outcome() : new Outcome.Applied(List.of());
+    this.isHorizon = entry instanceof HorizonEdit;
   }
 
   /** 1, 2, 3... within the shard's epoch. */
   public long counter() {
     return counter;
+  }
+
+  /** Whether it only keeps expired cells hidden, and no client made it. */
+  public boolean isHorizon() {
+    return isHorizon;
   }
 
   /**

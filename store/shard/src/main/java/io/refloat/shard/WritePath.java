@@ -229,7 +229,7 @@ final class WritePath {
     byte[] bytes = builder.encode(nextSequence());
     boolean putsExpiredCells = horizons.notePuts(builder);
     Outcome.Decided outcome = builder.outcome();
-    append(bytes, new EditHeader(change.id(), outcome, timestamp), outcome);
+    append(bytes, new EditHeader(change.id(), outcome, timestamp));
     if (putsExpiredCells) {
       var _ = horizons.tryToCover(expiry); // an increment may have passed over one of them
     }
@@ -245,13 +245,13 @@ final class WritePath {
     return new Sequence(opening.epoch().value(), lastCounter + 1);
   }
 
-  private void append(byte[] bytes, HistoryEntry entry, Outcome.Decided outcome) {
+  private void append(byte[] bytes, HistoryEntry entry) {
     long counter = lastCounter + 1;
     contents.current().live().add(bytes);
     history.add(entry);
     retryMemoryBytes = history.heapBytes();
     lastCounter = counter;
-    var edit = new Edit(inFlight, counter, bytes, outcome);
+    var edit = new Edit(inFlight, counter, bytes, entry);
     lastEdit = edit.outcome();
     inFlight.add(edit);
     host.log(edit);
@@ -342,7 +342,7 @@ final class WritePath {
 
     @Override
     public CompletableFuture<Outcome> log(HorizonEdit edit) {
-      append(edit.encode(next()), edit, new Outcome.Applied(List.of()));
+      append(edit.encode(next()), edit);
       return lastEdit;
     }
   }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               3, 7a02f03e",
+    "EDIT,               3, c7de1486",
     "BLOCK,              3, ca66ba06",
     "SORTED_FILE,        3, 066fd1d9",
     "DEDUP_TABLE,        3, e8264628",

@@ -26,6 +26,7 @@ public final class FlushTracker {
   private long inheritedRunBytes;
   private FlushWatermark written;
   private FlushWatermark recorded;
+  private volatile long lastChange;
 
   FlushTracker(ShardAssignment assignment, Environment environment) {
     hasBequests = !assignment.bequests().isEmpty();
@@ -75,6 +76,11 @@ public final class FlushTracker {
     return tail != null && tail.sinceNanos() - nanos < 0;
   }
 
+  /** Whether a flush would write more than horizons, which take less room in the log. */
+  public synchronized boolean hasUnwrittenChanges() {
+    return !written.inheritance() || lastChange > written.counter();
+  }
+
   /** Whether its bequests were gathered before {@code nanos}, and still keep a dead log. */
   public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
     return hasBequests && !written.inheritance() && gatheredNanos - nanos < 0;
@@ -103,6 +109,9 @@ public final class FlushTracker {
 
   /** Must be called before the edit is added to the log, whose end was then {@code logEnd}. */
   void logging(Edit edit, WalPosition logEnd) {
+    if (!edit.isHorizon()) {
+      lastChange = edit.counter();
+    }
     backlog.add(edit.counter(), edit.bytes().length, logEnd);
   }
 

@@ -262,7 +262,8 @@ public final class MaintenanceScheduler {
     long age = thresholds.ageNanosOf(sight.hosted().epoch());
     FlushTracker ledger = sight.hosted().ledger();
     return space.isFull()
-        ? ledger.hasUnwrittenFromBefore(now - Math.min(age, OLDEST_ON_FULL_DISKS.toNanos()))
+        ? ledger.hasUnwrittenChanges()
+            && ledger.hasUnwrittenFromBefore(now - Math.min(age, OLDEST_ON_FULL_DISKS.toNanos()))
         : ledger.hasUnwrittenFromBefore(now - patience(age, busy)) && !sight.isBehind();
   }
 

@@ -3,11 +3,13 @@ package io.refloat.drill.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.protocol.StorageLayout;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,6 +54,37 @@ class FullStorageTest {
 
           assertThat(cluster.client.table("junk").scan(Scan.all()).stream()).hasSize((int) written);
           assertRecoversByADrop(cluster, precious);
+        });
+  }
+
+  /** Each of these reads logs a horizon, and no compaction could merge the files of those. */
+  @Test
+  void readsOfCellsThatKeepExpiringGoOnAndMakeNoFiles() {
+    PlainCluster.run(
+        cluster -> {
+          var family = Family.named("f").withMaxAge(Duration.ofSeconds(60));
+          cluster.client.admin().run(OperationRequest.createTable("t", List.of(family), List.of()));
+          Table table = cluster.client.table("t");
+          for (int point = 0; point < 30; point++) {
+            table.write(RowChange.of("series").put("f", "q" + point, "v"));
+            cluster.sleep(Duration.ofSeconds(1));
+          }
+          cluster.client.admin().run(OperationRequest.flushTable("t"));
+          Table junk = cluster.create("junk", 1);
+          IntStream.range(0, 100).forEach(_ -> junk.write(junk()));
+          cluster.client.admin().run(OperationRequest.flushTable("junk"));
+          cluster.sleep(Duration.ofSeconds(20));
+          cluster.storage.setCapacity(cluster.storage.usedBytes() + 100_000);
+          var files = cluster.storage.list(StorageLayout.SORTED_FILES, "", Integer.MAX_VALUE);
+          assertThat(table.get("series").orElseThrow().cells()).hasSizeGreaterThan(15);
+
+          while (table.get("series").isPresent()) {
+            cluster.sleep(Duration.ofSeconds(1));
+          }
+
+          assertThat(cluster.storage.list(StorageLayout.SORTED_FILES, "", Integer.MAX_VALUE))
+              .isSubsetOf(files);
+          assertThat(cluster.status().getStorageFull()).isTrue();
         });
   }
 

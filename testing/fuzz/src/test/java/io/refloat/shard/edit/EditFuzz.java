@@ -5,6 +5,8 @@ import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.expiry.Horizon;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
@@ -55,6 +57,12 @@ public final class EditFuzz implements FuzzTarget {
             new NewCell(CellType.PUT, 1, text, 7, false, 0, text),
             new NewCell(CellType.PUT, 2, text, 9, true, 3, text));
     byte[] edit = EditFormat.encode(text, new Sequence(1, 1), receipt, cells);
-    return List.of(edit, Arrays.copyOfRange(edit, 1 + Integer.BYTES, edit.length));
+    var horizon = new Horizon(1, new KeyRange(text, new byte[0]), new Sequence(1, 2), 8);
+    byte[] second = new HorizonEdit(new Horizons(List.of(horizon))).encode(horizon.loggedAt());
+    return List.of(edit, bodyOf(edit), second, bodyOf(second));
+  }
+
+  private static byte[] bodyOf(byte[] edit) {
+    return Arrays.copyOfRange(edit, 1 + Integer.BYTES, edit.length);
   }
 }
