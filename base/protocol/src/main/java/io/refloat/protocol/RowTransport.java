@@ -31,6 +31,15 @@ public interface RowTransport {
     return scan -> scan(table, scan);
   }
 
+  /**
+   * For one piece of work on one table: its requests keep to the table with this id or, given 0, to
+   * the one that answers first, and to the families of the first answer. A transport that knows no
+   * ids returns itself.
+   */
+  default RowTransport pinned(long tableId) {
+    return this;
+  }
+
   /** Sends scans of one table. */
   interface Scans {
     CompletableFuture<ScanReply> send(ScanRequest scan);

@@ -35,7 +35,7 @@ public final class RefloatClient implements AutoCloseable {
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
     this.admin = new Admin(coordinator, environment, options.timeout());
-    this.rows = router;
+    this.rows = router.transport();
   }
 
   private RefloatClient(RefloatClient shared, RowTransport rows) {

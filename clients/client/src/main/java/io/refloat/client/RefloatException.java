@@ -34,8 +34,8 @@ public class RefloatException extends RuntimeException {
     /** An operation was undone, and the message says why. */
     ROLLED_BACK,
     /**
-     * The client was closed, the waiting thread was interrupted, or a change was abandoned or had
-     * to follow one whose outcome is unknown.
+     * The client was closed, the waiting thread was interrupted, a change was abandoned or had
+     * to follow one whose outcome is unknown, or a family was dropped while a scan was reading it.
      */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
@@ -169,7 +169,7 @@ public class RefloatException extends RuntimeException {
       case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
       case DENIED -> Code.PERMISSION_DENIED;
-      case CLOSED -> Code.ABORTED;
+      case CLOSED, FAMILY_DROPPED -> Code.ABORTED;
     };
   }
 

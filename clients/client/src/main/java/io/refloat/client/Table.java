@@ -52,6 +52,24 @@ public final class Table {
   }
 
   /**
+   * A handle for one piece of work that takes several requests. A plain handle goes by name, so it
+   * follows a table or family that is dropped and made again. This one keeps to those that gave its
+   * first answer, as do all handles made from it. Each scan and each batch does so by itself.
+   *
+   * <p>Once the table is gone, requests fail with {@code NOT_FOUND}. Once a family is, reads that
+   * would select it fail with {@code ABORTED}, or with {@code INVALID} if they name one that the
+   * table lacks. Writes to it fail with {@code INVALID}.
+   */
+  public Table pinned() {
+    return pinnedTo(0);
+  }
+
+  /** Like {@link #pinned}, for work that began by looking up this {@link TableInfo#id}. */
+  public Table pinnedTo(long tableId) {
+    return new Table(name, router.pinned(tableId), pieceListener, caller);
+  }
+
+  /**
    * The same table, for a caller that must bound its memory. A large row is put together from many
    * replies, and {@code listener} is shown each piece before it is kept. It must not block, and
    * ends the read if it throws.
@@ -106,9 +124,13 @@ public final class Table {
   /**
    * Sends many changes, each of which succeeds or fails alone. Changes to the same row take effect
    * in the order given: each waits for the one before. If that one fails, the rest of the row's are
-   * not sent, unless it was invalid and is certain to have had no effect.
+   * not sent, unless it was invalid and is certain to have had no effect. The batch is {@linkplain #pinned pinned}.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
+    return pinned().sendInRowOrder(changes);
+  }
+
+  private List<CompletableFuture<WriteResult>> sendInRowOrder(List<RowChange> changes) {
     var messages = new ArrayList<Change>();
     var invalid = new TreeMap<Integer, RefloatException>();
     for (RowChange change : changes) {
@@ -177,15 +199,20 @@ public final class Table {
       return CompletableFuture.completedFuture(
           Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
     }
-    return scan(Scan.row(row.getKey()).select(cells))
+    // It needs no pin: the server has the row begun again if its table or families have changed.
+    return scanner(Scan.row(row.getKey()).select(cells))
         .nextPageAsync(pieces)
         .thenApply(rows -> rows.stream().findFirst());
   }
 
   /**
-   * Nothing is sent until the first row is asked for, or once this table's writes are abandoned.
+   * Nothing is sent until the first row is asked for, or once this table's writes are abandoned. The scan is {@linkplain #pinned pinned}.
    */
   public Scanner scan(Scan scan) {
+    return pinned().scanner(scan);
+  }
+
+  private Scanner scanner(Scan scan) {
     return new Scanner(
         router, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
   }

@@ -222,6 +222,7 @@ final class WritePath {
     // In this order, so that a step back is noticed before any put with a timestamp from after it.
     long timestamp = history.nextTimestamp(host.stampMicros());
     Expiry expiry = horizons.expiry();
+    change.requirePinnedFamilies(expiry.schema());
     ReadSet read = source.readSet(expiry);
     var builder =
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);

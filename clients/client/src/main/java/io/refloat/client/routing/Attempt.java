@@ -30,6 +30,10 @@ final class Attempt {
     this.route = request.route;
   }
 
+  long tableId() {
+    return Objects.requireNonNull(route).tableId;
+  }
+
   SendQueue lane() {
     return Objects.requireNonNull(lane);
   }

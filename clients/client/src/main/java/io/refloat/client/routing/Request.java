@@ -11,12 +11,14 @@ import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
 final class Request {
   final RequestKind kind;
   final String table;
+  final @Nullable TablePin pin;
   final byte[] row;
   final Message body;
   final int bytes;
@@ -59,7 +61,8 @@ final class Request {
 
   String lastTrouble = "no server answered";
 
-  Request(RequestKind kind, String table, ByteString row, Message body) {
+  Request(RequestKind kind, String table, @Nullable TablePin pin, ByteString row, Message body) {
+    this.pin = pin;
     this.kind = kind;
     this.table = table;
     this.row = row.toByteArray();
@@ -69,8 +72,8 @@ final class Request {
     this.laneKey = new SendQueue.Key(kind, table, readsRow, bytes >= Limits.BULKY_REQUEST_BYTES);
   }
 
-  static Request scan(String table, ScanRequest scan, long beganNanos) {
-    var request = new Request(RequestKind.SCAN, table, ScanKeys.firstOf(scan), scan);
+  static Request scan(String table, @Nullable TablePin pin, ScanRequest scan, long beganNanos) {
+    var request = new Request(RequestKind.SCAN, table, pin, ScanKeys.firstOf(scan), scan);
     request.beganNanos = beganNanos;
     if (scan.hasAfter()) {
       request.lastTrouble = "only a part of a large row has come";
@@ -78,9 +81,9 @@ final class Request {
     return request;
   }
 
-  static List<Request> writes(String table, List<Change> changes) {
+  static List<Request> writes(String table, @Nullable TablePin pin, List<Change> changes) {
     return changes.stream()
-        .map(each -> new Request(RequestKind.WRITE, table, each.getRow(), each))
+        .map(each -> new Request(RequestKind.WRITE, table, pin, each.getRow(), each))
         .toList();
   }
 
@@ -109,6 +112,13 @@ final class Request {
       reads |= use == Put.TimestampUse.IN_PLACE || use == Put.TimestampUse.IN_PLACE_OF_ANY;
     }
     return reads;
+  }
+
+  /** Gives its pin's token, as it stands now, to the message that is being built. */
+  void putFamilySet(LongConsumer field) {
+    if (pin != null) {
+      field.accept(pin.familySet());
+    }
   }
 
   boolean mayHaveApplied() {

@@ -14,6 +14,7 @@ public final class RequestFailure extends CompletionException {
     INVALID,
     NO_SUCH_TABLE,
     NO_SUCH_FAMILY,
+    FAMILY_DROPPED,
     TIMED_OUT,
     STORAGE_FULL,
     OVERLOADED,

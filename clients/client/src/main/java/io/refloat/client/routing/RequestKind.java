@@ -138,13 +138,15 @@ enum RequestKind {
       request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
     }
     for (Attempt attempt : batch.attempts()) {
-      request.addChanges(
+      Change.Builder change =
           ((Change) attempt.request.body)
               .toBuilder()
                   .setShardId(attempt.shardId)
                   .setNumber(attempt.request.number)
                   .setStamp(attempt.stamp)
-                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
+                  .setTimeoutMillis(batch.timeoutMillis(attempt));
+      attempt.request.putFamilySet(change::setFamilySet);
+      request.addChanges(change);
     }
     return request.build();
   }
@@ -170,23 +172,27 @@ enum RequestKind {
   private static ReadRequest read(Batch batch) {
     var request = ReadRequest.newBuilder().setAcceptsParts(true);
     for (Attempt attempt : batch.attempts()) {
-      request.addGets(
+      Get.Builder get =
           ((Get) attempt.request.body)
               .toBuilder()
                   .setShardId(attempt.shardId)
-                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
+                  .setTimeoutMillis(batch.timeoutMillis(attempt));
+      attempt.request.putFamilySet(get::setFamilySet);
+      request.addGets(get);
     }
     return request.build();
   }
 
   private static ScanRequest scan(Batch batch) {
     Attempt only = batch.attempts().get(0);
-    return ((ScanRequest) only.request.body)
-        .toBuilder()
-            .setShardId(only.shardId)
-            .setAcceptsParts(true)
-            .setTimeoutMillis(batch.timeoutMillis(only))
-            .build();
+    ScanRequest.Builder scan =
+        ((ScanRequest) only.request.body)
+            .toBuilder()
+                .setShardId(only.shardId)
+                .setAcceptsParts(true)
+                .setTimeoutMillis(batch.timeoutMillis(only));
+    only.request.putFamilySet(scan::setFamilySet);
+    return scan.build();
   }
 
   private static <M extends Message> List<Answer> answers(

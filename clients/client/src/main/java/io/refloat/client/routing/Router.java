@@ -1,6 +1,5 @@
 package io.refloat.client.routing;
 
-import com.google.protobuf.Message;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
@@ -8,13 +7,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
-import io.refloat.protocol.data.Change;
-import io.refloat.protocol.data.Get;
-import io.refloat.protocol.data.Got;
-import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
-import io.refloat.protocol.data.ScanReply;
-import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,15 +22,21 @@ import java.util.concurrent.ConcurrentHashMap;
  * Sends each request until it is answered or its time is up. It follows each table's map as it
  * changes, and the moment a shard has a new owner sends there what was in flight to the old one.
  *
- * <p>Every event happens in one of its {@link CombiningLock}.
+ * <p>Every event happens in a turn of its {@link CombiningLock}.
  */
-public final class Router implements RowTransport, AutoCloseable {
+public final class Router implements AutoCloseable {
   private static final String DENIED = "permission denied: the certificate's role forbids this";
   private static final String ABANDONED = "its caller has given it up";
   private static final Duration TICK = Duration.ofMillis(5);
 
   /** It can grow long, because news of the shard cuts the wait short. */
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(4), Duration.ofSeconds(1));
+
+  private static final Map<Refusal.Reason, Reason> FINAL_REFUSALS =
+      Map.of(
+          Refusal.Reason.INVALID, Reason.INVALID,
+          Refusal.Reason.STORAGE_FULL, Reason.STORAGE_FULL,
+          Refusal.Reason.FAMILY_DROPPED, Reason.FAMILY_DROPPED);
 
   private final ActiveCoordinator coordinator;
   private final Dispatcher dispatcher;
@@ -73,43 +72,8 @@ public final class Router implements RowTransport, AutoCloseable {
     this.outstanding = new OutstandingRequests(environment);
   }
 
-  @Override
-  public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
-    List<Request> requests = Request.writes(table, changes);
-    submit(table, requests);
-    return Request.outcomesOf(requests);
-  }
-
-  @Override
-  public List<CompletableFuture<Outcome>> write(
-      String table, List<Change> changes, CompletableFuture<?> abandoned) {
-    List<Request> requests = Request.writes(table, changes);
-    if (abandoned.isDone()) {
-      var unsent = new RequestFailure(Reason.CLOSED, ABANDONED, false, null);
-      requests.forEach(each -> each.result.completeExceptionally(unsent));
-    } else {
-      submit(table, requests);
-      Request.unlessEnded(
-          requests, abandoned, () -> turns.take(() -> requests.forEach(this::abandon)));
-    }
-    return Request.outcomesOf(requests);
-  }
-
-  @Override
-  public CompletableFuture<Got> get(String table, Get get) {
-    return submit(new Request(RequestKind.GET, table, get.getRow(), get))
-        .thenApply(Got.class::cast);
-  }
-
-  @Override
-  public CompletableFuture<ScanReply> scan(String table, ScanRequest scan) {
-    return scansWithOneTimeout(table).send(scan);
-  }
-
-  @Override
-  public Scans scansWithOneTimeout(String table) {
-    long now = environment.nanos();
-    return scan -> submit(Request.scan(table, scan, now)).thenApply(ScanReply.class::cast);
+  public RowTransport transport() {
+    return new RoutedTransport(this, environment, null);
   }
 
   @Override
@@ -123,13 +87,20 @@ public final class Router implements RowTransport, AutoCloseable {
         });
   }
 
-  private CompletableFuture<Message> submit(Request request) {
-    submit(request.table, List.of(request));
-    return request.result;
+  /** Sends the requests no more once {@code abandoned} is complete. */
+  void submit(String table, List<Request> requests, CompletableFuture<?> abandoned) {
+    if (abandoned.isDone()) {
+      var unsent = new RequestFailure(Reason.CLOSED, ABANDONED, false, null);
+      requests.forEach(each -> each.result.completeExceptionally(unsent));
+    } else {
+      submit(table, requests);
+      Request.unlessEnded(
+          requests, abandoned, () -> turns.take(() -> requests.forEach(this::abandon)));
+    }
   }
 
   /** Searching a large map is most of what admitting costs, so it is done before the turn. */
-  private void submit(String table, List<Request> requests) {
+  void submit(String table, List<Request> requests) {
     ShardMap map = maps.get(table);
     long bytes = 0;
     for (Request request : requests) {
@@ -206,7 +177,7 @@ public final class Router implements RowTransport, AutoCloseable {
     } else if (before != null && before.tableId != route.tableId && request.mayHaveApplied()) {
       // It must not reach both the dropped table and its namesake. A refusal may yet clear it.
       if (request.attempt == null) {
-        giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
+        tableWasDropped(request);
       }
     } else {
       request.failures = route.equals(before) ? request.failures : 0;
@@ -218,6 +189,14 @@ public final class Router implements RowTransport, AutoCloseable {
   }
 
   private void attempt(Request request, ShardRoute route, long now) {
+    if (request.pin != null && !request.pin.allows(route.tableId)) {
+      request.attempt = null;
+      request.lastTrouble = "no coordinator said where the table is";
+      if (!request.pin.isNewerThan(route.tableId)) {
+        tableWasDropped(request);
+      }
+      return;
+    }
     if (route.server == null || !route.admits(request)) {
       request.attempt = null;
       request.lastTrouble = route.trouble();
@@ -275,7 +254,9 @@ public final class Router implements RowTransport, AutoCloseable {
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
       attempt.lane().estimate.answered();
       loadOf(request).answered();
-      if (end(request)) {
+      if (request.pin != null && !request.pin.accept(attempt.tableId(), answer.reply())) {
+        tableWasDropped(request);
+      } else if (end(request)) {
         turns.afterwards(() -> request.result.complete(answer.reply()));
       }
       return;
@@ -291,13 +272,10 @@ public final class Router implements RowTransport, AutoCloseable {
 
   private void refused(Attempt attempt, Refusal refusal) {
     Request request = attempt.request;
-    if (refusal.getReason() == Refusal.Reason.INVALID) {
-      Reason why = refusal.getNoSuchFamily() ? Reason.NO_SUCH_FAMILY : Reason.INVALID;
-      giveUp(request, why, refusal.getMessage());
-      return;
-    }
-    if (refusal.getReason() == Refusal.Reason.STORAGE_FULL) {
-      giveUp(request, Reason.STORAGE_FULL, refusal.getMessage());
+    Reason last =
+        refusal.getNoSuchFamily() ? Reason.NO_SUCH_FAMILY : FINAL_REFUSALS.get(refusal.getReason());
+    if (last != null) {
+      giveUp(request, last, refusal.getMessage());
       return;
     }
     if (refusal.getHoldBack()) {
@@ -402,6 +380,10 @@ public final class Router implements RowTransport, AutoCloseable {
       var failure = new RequestFailure(Reason.CLOSED, ABANDONED, request.mayHaveApplied(), null);
       turns.afterwards(() -> request.result.completeExceptionally(failure));
     }
+  }
+
+  private void tableWasDropped(Request request) {
+    giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
   }
 
   private void giveUp(Request request, Reason reason, String message) {

@@ -12,7 +12,8 @@ class AttemptQueueTest {
   void attemptsLeaveOldestFirstInWhateverOrderTheyCame() {
     var queue = new AttemptQueue();
     for (long number : new long[] {2, 5, 3, 1, 6, 5, 4}) {
-      var request = new Request(RequestKind.GET, "t", ByteString.EMPTY, Get.getDefaultInstance());
+      var request =
+          new Request(RequestKind.GET, "t", null, ByteString.EMPTY, Get.getDefaultInstance());
       request.number = number;
       queue.add(new Attempt(request, 1));
     }

@@ -50,7 +50,8 @@ class ServerBatcherTest {
   void oneTablesBacklogHoldsUpNoOtherTable() {
     LongStream.range(0, 10_000).forEach(number -> add(RequestKind.GET, number, 0));
     link.takeCalls(0, UNHURRIED);
-    var quiet = new Request(RequestKind.GET, "quiet", ByteString.EMPTY, Get.getDefaultInstance());
+    var quiet =
+        new Request(RequestKind.GET, "quiet", null, ByteString.EMPTY, Get.getDefaultInstance());
     quiet.attempt = new Attempt(quiet, 2);
     link.laneFor(quiet).add(quiet.attempt);
 
@@ -153,7 +154,7 @@ class ServerBatcherTest {
   }
 
   private Request add(RequestKind kind, long number, long admittedNanos) {
-    var request = new Request(kind, "table", ByteString.EMPTY, Get.getDefaultInstance());
+    var request = new Request(kind, "table", null, ByteString.EMPTY, Get.getDefaultInstance());
     request.number = number;
     request.admittedNanos = admittedNanos;
     request.attempt = new Attempt(request, 1);

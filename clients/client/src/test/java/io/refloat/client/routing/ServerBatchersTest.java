@@ -61,7 +61,8 @@ class ServerBatchersTest {
 
   private void add(Address server, long millis) {
     var request =
-        new Request(RequestKind.WRITE, "table", ByteString.EMPTY, Change.getDefaultInstance());
+        new Request(
+            RequestKind.WRITE, "table", null, ByteString.EMPTY, Change.getDefaultInstance());
     request.number = ++number;
     request.admittedNanos = millis * MILLISECOND;
     request.attempt = new Attempt(request, 1);

@@ -56,6 +56,7 @@ public final class StateWire {
     var message =
         TableSchema.newBuilder()
             .setId(schema.table().value())
+            .setLastFamilyId(schema.lastFamilyId())
             .setName(schema.name())
             .setVersion(schema.version())
             .setGranularity(schema.granularity());

@@ -58,6 +58,7 @@ public final class ControlWire {
   static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     return new Schema(
         table.getId(),
+        table.getLastFamilyId(),
         table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList(),
         table.getGranularity() == Granularity.MILLIS);
   }

@@ -110,10 +110,13 @@ public final class ReadHandler {
       return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
         case OwnershipCheck.Here here -> {
+          var families = FamilyCheck.of(here.hosted(), get.hasFamilySet(), get.getFamilySet());
           var row =
               ReplyWire.row(here.shard().getCuttingColumns(key, selection, REPLY_BYTES, scope));
           checkFits(row.getSerializedSize());
-          yield Got.newBuilder().setRow(row).build();
+          yield families.fails(selection)
+              ? refused(RequestRefusals.FAMILY_DROPPED)
+              : Got.newBuilder().setRow(row).setFamilySet(families.pinned().token()).build();
         }
       };
     } catch (RuntimeException e) {
@@ -127,9 +130,13 @@ public final class ReadHandler {
       return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
         case OwnershipCheck.Here here -> {
+          var families =
+              FamilyCheck.of(here.hosted(), request.hasFamilySet(), request.getFamilySet());
           ScanReply page = ReplyWire.page(here.shard().scan(scan, scope));
           checkFits(page.getSerializedSize());
-          yield page;
+          yield families.fails(scan.selection())
+              ? refuse(RequestRefusals.FAMILY_DROPPED)
+              : page.toBuilder().setFamilySet(families.pinned().token()).build();
         }
       };
     } catch (RuntimeException e) {

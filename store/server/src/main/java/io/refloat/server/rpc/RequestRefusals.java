@@ -36,6 +36,9 @@ final class RequestRefusals {
   static final Refusal HELD_UP =
       of(Reason.OVERLOADED, "it may have been on its way until after its deadline", 0);
 
+  static final Refusal FAMILY_DROPPED =
+      of(Reason.FAMILY_DROPPED, "a family was dropped while it was being read", 0);
+
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);

@@ -19,6 +19,7 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.FamilySet;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.ResultCell;
@@ -54,7 +55,8 @@ final class RequestWire {
         row(change.getRow()),
         change.hasCondition() ? condition(change.getCondition()) : null,
         mutations(change),
-        change.getKeepsFutureTimestamps());
+        change.getKeepsFutureTimestamps(),
+        FamilySet.fromToken(change.getFamilySet()));
   }
 
   static byte[] row(ByteString row) {

@@ -3,6 +3,7 @@ package io.refloat.server.rpc;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.refloat.protocol.LingerPolicy;
+import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
@@ -94,7 +95,9 @@ public final class WriteHandler {
           Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
           Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
           yield overload == null
-              ? new Begun(here.shard().write(change, scope))
+              ? new Begun(
+                  familySetFor(request.getChanges(index), here.hosted()),
+                  here.shard().write(change, scope))
               : refusing(overload);
         }
       };
@@ -112,6 +115,11 @@ public final class WriteHandler {
     }
   }
 
+  private static long familySetFor(ChangeOrBuilder change, HostedShard shard) {
+    boolean asks = change.hasFamilySet() && change.getFamilySet() == 0;
+    return asks ? shard.schema().familySet().token() : 0;
+  }
+
   private @Nullable Refusal overloadOf(HostedShard shard) {
     String ofServer = upkeep.overload(shard);
     if (ofServer != null) {
@@ -126,11 +134,12 @@ public final class WriteHandler {
   }
 
   /** A change that its shard has judged, or has given to the log. */
-  private record Begun(CompletableFuture<io.refloat.shard.model.Outcome> outcome)
+  private record Begun(long familySet, CompletableFuture<io.refloat.shard.model.Outcome> outcome)
       implements Supplier<Outcome> {
     @Override
     public Outcome get() {
-      return ReplyWire.outcome(outcome.join());
+      Outcome answer = ReplyWire.outcome(outcome.join());
+      return familySet == 0 ? answer : answer.toBuilder().setFamilySet(familySet).build();
     }
 
     static boolean isInvalid(Supplier<Outcome> attempt) {

@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,56 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keepsFutureTimestamps what must become a column's newest version replaces one that lies in
  *     the future, and is not added above it
+ * @param pinned the families with which its sender's work began
  */
 public record Change(
     ChangeId id,
     byte[] row,
     @Nullable Condition condition,
     List<Mutation> mutations,
-    boolean keepsFutureTimestamps) {
+    boolean keepsFutureTimestamps,
+    FamilySet pinned) {
   public Change(ChangeId id, byte[] row, @Nullable Condition condition, List<Mutation> mutations) {
-    this(id, row, condition, mutations, false);
+    this(id, row, condition, mutations, false, FamilySet.NONE);
+  }
+
+  /** Refuses to let a new family stand in for a dropped one of the same name. */
+  public void requirePinnedFamilies(Schema schema) {
+    if (!schema.hasDroppedAnyOf(pinned)) {
+      return;
+    }
+    Stream.concat(familiesOfCondition(), mutations.stream().flatMap(Change::familyOf))
+        .filter(name -> schema.has(name) && !schema.hasKept(name, pinned))
+        .findFirst()
+        .ifPresent(
+            name -> {
+              throw new InvalidRequestException(
+                  "family '"
+                      + name
+                      + "' is not one with which this work began: it was added since");
+            });
+  }
+
+  private Stream<String> familiesOfCondition() {
+    return switch (condition) {
+      case null -> Stream.empty();
+      case Condition.OnValue it -> Stream.of(it.column().family());
+      case Condition.OnCells it -> it.selection().namedFamilies();
+    };
+  }
+
+  private static Stream<String> familyOf(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Put it -> Stream.of(it.column().family());
+      case Mutation.PutInPlace it -> Stream.of(it.column().family());
+      case Mutation.PutPicked it -> Stream.of(it.column().family());
+      case Mutation.PutRounded it -> Stream.of(it.column().family());
+      case Mutation.Increment it -> Stream.of(it.column().family());
+      case Mutation.PutNewest it -> Stream.of(it.column().family());
+      case Mutation.ReadTimestamp it -> Stream.of(it.column().family());
+      case Mutation.DeleteColumn it -> Stream.of(it.column().family());
+      case Mutation.DeleteFamily it -> Stream.of(it.family());
+      case Mutation.DeleteRow _ -> Stream.empty();
+    };
   }
 }

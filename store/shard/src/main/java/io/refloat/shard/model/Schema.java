@@ -15,16 +15,20 @@ public final class Schema {
   private final Map<String, FamilySpec> byName = new HashMap<>();
 
   private final long table;
+  private final FamilySet familySet;
   private final boolean limitsAge;
   private final boolean wholeMillis;
 
+  /** Of a table whose newest family is among these. */
   public Schema(long table, List<FamilySpec> families) {
-    this(table, families, false);
+    this(table, families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false);
   }
 
-  public Schema(long table, List<FamilySpec> families, boolean wholeMillis) {
+  /** {@code lastFamilyId} is the highest that the table has ever used. */
+  public Schema(long table, int lastFamilyId, List<FamilySpec> families, boolean wholeMillis) {
     this.wholeMillis = wholeMillis;
     this.table = table;
+    this.familySet = new FamilySet(lastFamilyId, families.size());
     for (FamilySpec family : families) {
       byId.put(family.id(), family);
       byName.put(family.name(), family);
@@ -56,6 +60,24 @@ public final class Schema {
   /** Every family, in order of id. */
   public List<FamilySpec> families() {
     return List.copyOf(byId.values());
+  }
+
+  public FamilySet familySet() {
+    return familySet;
+  }
+
+  /** Whether any family of an {@code earlier} schema is gone. False if that one is the later. */
+  public boolean hasDroppedAnyOf(FamilySet earlier) {
+    return earlier.count() > 0
+        && !earlier.equals(familySet)
+        && earlier.lastId() <= familySet.lastId()
+        && byId.headMap(earlier.lastId(), true).size() < earlier.count();
+  }
+
+  /** Whether the name stands for the same family as in an {@code earlier} schema. */
+  public boolean hasKept(String name, FamilySet earlier) {
+    FamilySpec family = byName.get(name);
+    return family != null && family.id() <= earlier.lastId();
   }
 
   /** The family with this id, or null if it has been dropped. */

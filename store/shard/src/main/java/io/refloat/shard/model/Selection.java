@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which cells of a row to return. With no families and no columns, all of them.
@@ -33,6 +34,20 @@ public record Selection(
       long untilMicros,
       int maxColumns) {
     this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false, List.of());
+  }
+
+  /** Whether it would select a family of an {@code earlier} schema that this one has dropped. */
+  public boolean selectsDropped(FamilySet earlier, Schema schema) {
+    return schema.hasDroppedAnyOf(earlier)
+        && ((families.isEmpty() && columns.isEmpty())
+            || !namedFamilies().allMatch(name -> schema.hasKept(name, earlier)));
+  }
+
+  /** The empty name, which stands for every family, may be among them. */
+  Stream<String> namedFamilies() {
+    return Stream.concat(
+        Stream.concat(families.stream(), requiredFamilies.stream()),
+        columns.stream().map(Column::family));
   }
 
   /** The same without its limit on columns. */

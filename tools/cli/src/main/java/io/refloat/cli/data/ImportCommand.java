@@ -1,5 +1,6 @@
 package io.refloat.cli.data;
 
+import io.refloat.client.TableInfo;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -45,14 +46,14 @@ public final class ImportCommand extends ClientCommand {
 
   @Override
   protected void run(RefloatClient client) throws IOException {
-    Set<String> families =
-        client.admin().table(table).families().stream().map(Family::name).collect(toSet());
+    TableInfo target = client.admin().table(table);
+    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
     var file = Files.createTempFile("refloat-import", ".tsv");
     try (var spool = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
       output().progress("reading");
       System.in.transferTo(Channels.newOutputStream(spool));
       long cells = check(linesOf(spool, families));
-      write(client.table(table), linesOf(spool, families), cells);
+      write(client.table(table).pinnedTo(target.id()), linesOf(spool, families), cells);
       output().result(Map.of("cells", cells), () -> "Imported " + cells + " cell(s).");
     }
   }
@@ -79,10 +80,12 @@ public final class ImportCommand extends ClientCommand {
     for (long written = 0; written < total; ) {
       output().progress("imported %,d of %,d cells".formatted(written, total));
       var batch = new LinkedHashMap<ByteString, RowChange>();
+      // The first cell goes alone, so that all others are sent with the families pinned.
+      int most = written == 0 ? 1 : BATCH_CELLS;
       int cells = 0;
       CellLines.Line line;
       for (int bytes = 0;
-          cells < BATCH_CELLS && bytes < BATCH_BYTES && (line = lines.next()) != null;
+          cells < most && bytes < BATCH_BYTES && (line = lines.next()) != null;
           bytes += line.bytes()) {
         line.addTo(batch.computeIfAbsent(line.row(), RowChange::of));
         cells++;

@@ -1,0 +1,63 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.Message;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
+record RoutedTransport(Router router, Environment environment, @Nullable TablePin pin)
+    implements RowTransport {
+  /** Work that is part of other work shares its pin. */
+  @Override
+  public RowTransport pinned(long tableId) {
+    return pin != null && tableId == 0
+        ? this
+        : new RoutedTransport(router, environment, new TablePin(tableId));
+  }
+
+  @Override
+  public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
+    List<Request> requests = Request.writes(table, pin, changes);
+    router.submit(table, requests);
+    return Request.outcomesOf(requests);
+  }
+
+  @Override
+  public List<CompletableFuture<Outcome>> write(
+      String table, List<Change> changes, CompletableFuture<?> abandoned) {
+    List<Request> requests = Request.writes(table, pin, changes);
+    router.submit(table, requests, abandoned);
+    return Request.outcomesOf(requests);
+  }
+
+  @Override
+  public CompletableFuture<Got> get(String table, Get get) {
+    return submit(new Request(RequestKind.GET, table, pin, get.getRow(), get))
+        .thenApply(Got.class::cast);
+  }
+
+  @Override
+  public CompletableFuture<ScanReply> scan(String table, ScanRequest scan) {
+    return scansWithOneTimeout(table).send(scan);
+  }
+
+  @Override
+  public Scans scansWithOneTimeout(String table) {
+    long now = environment.nanos();
+    return scan -> submit(Request.scan(table, pin, scan, now)).thenApply(ScanReply.class::cast);
+  }
+
+  private CompletableFuture<Message> submit(Request request) {
+    router.submit(request.table, List.of(request));
+    return request.result;
+  }
+}

@@ -1,0 +1,19 @@
+package io.refloat.server.rpc;
+
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.shard.model.FamilySet;
+import io.refloat.shard.model.Selection;
+
+/** Keeps a read to the families with which its sender's work began. */
+record FamilyCheck(HostedShard shard, FamilySet pinned) {
+  /** Made before the read, so that the first one of some work is held to the token it returns. */
+  static FamilyCheck of(HostedShard shard, boolean hasToken, long token) {
+    return new FamilyCheck(
+        shard, hasToken && token == 0 ? shard.schema().familySet() : FamilySet.fromToken(token));
+  }
+
+  /** Asked after the read. A family that is there now was there all along, as none comes back. */
+  boolean fails(Selection selection) {
+    return selection.selectsDropped(pinned, shard.schema());
+  }
+}
