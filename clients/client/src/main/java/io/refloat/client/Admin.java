@@ -76,7 +76,7 @@ public final class Admin {
    * An operation that has been accepted goes on.
    */
   public Operation run(OperationRequest request, CompletableFuture<?> left) {
-    Operation ended = await(RefloatException.await(submitAsync(request, left), true));
+    Operation ended = await(RefloatException.await(() -> submitAsync(request, left), true));
     if (ended.getState() == Operation.State.ROLLED_BACK) {
       throw new RefloatException(
           Code.ROLLED_BACK,
@@ -88,7 +88,7 @@ public final class Admin {
 
   /** Returns the operation's id, without waiting for its end. */
   public long submit(OperationRequest request) {
-    return RefloatException.await(submitAsync(request), true);
+    return RefloatException.await(() -> submitAsync(request), true);
   }
 
   public CompletableFuture<Long> submitAsync(OperationRequest request) {
@@ -165,8 +165,9 @@ public final class Admin {
   /** Asks an operation to roll back. False if it is too late for that. */
   public boolean cancel(long id) {
     var request = CancelRequest.newBuilder().setId(id).build();
-    var reply = change(AdminGrpc.getCancelMethod(), request, new CompletableFuture<>());
-    return RefloatException.await(reply, true).getAccepted();
+    return RefloatException.await(
+            () -> change(AdminGrpc.getCancelMethod(), request, new CompletableFuture<>()), true)
+        .getAccepted();
   }
 
   public List<TableInfo> tables() {
@@ -192,7 +193,7 @@ public final class Admin {
     var whole = WatchMapRequest.newBuilder().setTable(table).build();
     MapUpdate map =
         RefloatException.await(
-            MapUpdate.fetch(whole, page -> call(AdminGrpc.getWatchMapMethod(), page)), false);
+            () -> MapUpdate.fetch(whole, page -> call(AdminGrpc.getWatchMapMethod(), page)), false);
     return map.pages().stream().map(MapPages::unpack).flatMap(Admin::shardsOf).toList();
   }
 
@@ -254,7 +255,7 @@ public final class Admin {
   }
 
   private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {
-    return RefloatException.await(call(method, request), false);
+    return RefloatException.await(() -> call(method, request), false);
   }
 
   private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {

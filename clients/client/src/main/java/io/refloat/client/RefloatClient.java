@@ -17,7 +17,7 @@ import java.util.Optional;
  * same time travel together. Data goes straight to the servers, so it keeps flowing while the
  * coordinator is away.
  *
- * <p>Futures complete on the client's own threads, so their callbacks must not block.
+ * <p>Futures complete on the client's own threads, so their callbacks must not block. There, a blocking call of any client throws {@link IllegalStateException} and sends nothing. So does a wait for one of these futures, though its request goes on.
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request failed, and the client has stopped retrying it. */
@@ -34,8 +35,8 @@ public class RefloatException extends RuntimeException {
     /** An operation was undone, and the message says why. */
     ROLLED_BACK,
     /**
-     * The client was closed, the waiting thread was interrupted, a change was abandoned or had
-     * to follow one whose outcome is unknown, or a family was dropped while a scan was reading it.
+     * The client was closed, the waiting thread was interrupted, a change was abandoned or had to
+     * follow one whose outcome is unknown, or a family was dropped while a scan was reading it.
      */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
@@ -128,22 +129,23 @@ public class RefloatException extends RuntimeException {
 
   /** Makes {@code future} fail only with a RefloatException. */
   static <T> CompletableFuture<T> translating(CompletableFuture<T> future, boolean changes) {
-    var translated = new CompletableFuture<T>();
+    var translated = new ReplyFuture<T>();
     future.whenComplete(
         (value, failure) -> {
           if (failure == null) {
-            translated.complete(value);
+            ReplyFuture.callBack(() -> translated.complete(value));
           } else {
-            translated.completeExceptionally(from(failure, changes));
+            ReplyFuture.callBack(() -> translated.completeExceptionally(from(failure, changes)));
           }
         });
     return translated;
   }
 
-  /** Waits for a future that has a deadline of its own. */
-  static <T> T await(CompletableFuture<T> future, boolean changes) {
+  /** Makes a call that has a deadline of its own, and waits for it. A callback sends nothing. */
+  static <T> T await(Supplier<CompletableFuture<T>> call, boolean changes) {
+    ReplyFuture.requireMayBlock();
     try {
-      return future.get();
+      return call.get().get();
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
       failure.fillInStackTrace();

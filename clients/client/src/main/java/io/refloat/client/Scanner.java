@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of a scan, in order, for one reader. Each row is read at one instant, but the scan is no
  * snapshot. Its position is a key that only the client keeps, so it goes on across moves, splits
  * and failures with no gap or repeat, may be continued after a timeout or an interrupt, and needs
- * no closing.
+ * no closing. It fails if its table is dropped, or a family that it selects.
  *
  * <p>A row that is too large for one reply is fetched in pieces, all as of the first. If the server
  * can no longer do that, because the row has changed meanwhile, the row is begun again. All of that
@@ -144,9 +144,10 @@ public final class Scanner implements Iterable<Row> {
   }
 
   private void fetchPage() {
+    ReplyFuture.requireMayBlock();
     CompletableFuture<List<Row>> page = nextPageAsync();
     try {
-      RefloatException.await(page, false);
+      RefloatException.await(() -> page, false);
     } finally {
       // After an interrupt, the rows are either taken here or left for the next call.
       page.cancel(false);

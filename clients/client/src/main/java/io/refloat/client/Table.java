@@ -75,7 +75,7 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(name, router, listener, caller);
+    return new Table(name, router, piece -> ReplyFuture.callBack(() -> listener.accept(piece)), caller);
   }
 
   /**
@@ -97,7 +97,7 @@ public final class Table {
   }
 
   public WriteResult write(RowChange change) {
-    return RefloatException.await(writeAsync(change), true);
+    return RefloatException.await(() -> writeAsync(change), true);
   }
 
   public CompletableFuture<WriteResult> writeAsync(RowChange change) {
@@ -106,11 +106,12 @@ public final class Table {
 
   /** Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. */
   public List<WriteResult> writeAll(List<RowChange> changes) {
+    ReplyFuture.requireMayBlock();
     var results = new ArrayList<WriteResult>();
     var failures = new TreeMap<Integer, RefloatException>();
     for (CompletableFuture<WriteResult> write : writeAllAsync(changes)) {
       try {
-        results.add(RefloatException.await(write, true));
+        results.add(RefloatException.await(() -> write, true));
       } catch (RefloatException e) {
         failures.put(results.size() + failures.size(), e);
       }
@@ -181,7 +182,7 @@ public final class Table {
 
   /** The row as of the latest acknowledged write; empty if it has none of the cells asked for. */
   public Optional<Row> get(ByteString row, Cells cells) {
-    return RefloatException.await(getAsync(row, cells), false);
+    return RefloatException.await(() -> getAsync(row, cells), false);
   }
 
   public CompletableFuture<Optional<Row>> getAsync(ByteString row, Cells cells) {
