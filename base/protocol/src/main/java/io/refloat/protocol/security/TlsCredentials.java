@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.refloat.protocol.TextLines;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A certificate, its key and the authorities to trust, ready for connections. All connections share
@@ -31,18 +34,24 @@ public final class TlsCredentials {
    */
   public static final String NODE_HOST_NAME = "refloat-node";
 
+  private static final Logger log = LoggerFactory.getLogger(TlsCredentials.class);
+
   /** Half of the 5 s that are promised, since a look is lost when its connection closes. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(2_500);
 
   private final AtomicReference<@Nullable Channel> looker = new AtomicReference<>();
   private final Path folder;
   private volatile Contexts latest;
+  private volatile Set<String> revoked;
+  private String lastComplaint = "";
   private volatile boolean watched;
   private final Revocation revocation = new Revocation(this::revoked);
 
   private TlsCredentials(Path folder) {
     this.folder = folder.toAbsolutePath();
     this.latest = contextsOf(TlsFiles.read(folder));
+    this.revoked = latest.files.revoked().names();
+    latest.files.revoked().requireUnderstood(folder);
   }
 
   /** Reads the {@link TlsFiles} in {@code folder}, or throws {@link IllegalArgumentException}. */
@@ -52,20 +61,39 @@ public final class TlsCredentials {
 
   /**
    * Uses the files as they are now for new connections, ends those of holders who are now revoked,
-   * and says whether the files had changed. If it throws, the old ones stay in use.
+   * and says whether the files had changed. If it throws, the old ones stay in use. A list of the
+   * revoked that has a bad line throws too, but only after its other lines have taken effect.
    */
   public synchronized boolean renew() {
     TlsFiles files = TlsFiles.read(folder);
-    if (files.equals(latest.files)) {
+    if (files.equals(latest.files) && revoked.equals(files.revoked().names())) {
       return false;
     }
     files.requireSound(folder);
     if (files.holder().role() != holder().role()) {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }
-    latest = contextsOf(files);
+    revoked = files.revoked().replacing(revoked);
     revocation.cutTheRevoked();
+    files.revoked().requireUnderstood(folder);
+    latest = contextsOf(files);
     return true;
+  }
+
+  /** Like {@link #renew}, but logs what came of it, and each complaint only once. */
+  public synchronized void look() {
+    try {
+      if (renew()) {
+        log.info("Using new credentials, which expire at {} and shut out {}", expiry(), revoked);
+      }
+      lastComplaint = "";
+    } catch (IllegalArgumentException e) {
+      String complaint = TextLines.visible(e.getMessage() + ". Shut out are " + revoked);
+      if (!complaint.equals(lastComplaint)) {
+        log.warn("Keeping the credentials that were read before: {}", complaint);
+      }
+      lastComplaint = complaint;
+    }
   }
 
   /**
@@ -97,7 +125,7 @@ public final class TlsCredentials {
 
   /** The names of the holders who are shut out. */
   public Set<String> revoked() {
-    return latest.files.revoked();
+    return revoked;
   }
 
   /** Why TLS is left to the JDK, if it is. That costs a node much more than BoringSSL does. */
@@ -121,14 +149,6 @@ public final class TlsCredentials {
       keepLookingWhileOpen(pipeline.channel());
     }
     pipeline.addFirst(new CertificateExpiry(expiry(), false, revocation));
-  }
-
-  private void look() {
-    try {
-      renew();
-    } catch (IllegalArgumentException e) {
-      // They are being replaced, or have expired. The next look may find them whole.
-    }
   }
 
   /** A node that is revoked must lose the connections that it has. One of them looks for all. */

@@ -1,11 +1,12 @@
 package io.refloat.protocol.security;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.util.CertificateUtils;
+import io.refloat.protocol.TextLines;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,7 +16,6 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,13 +23,12 @@ import java.util.stream.Stream;
  *
  * @param authorities whose certificates are accepted: two while one replaces the other
  * @param chain this process's own certificate, and any between it and an authority
- * @param revoked the names of holders who are shut out, whatever certificate they show
  */
 public record TlsFiles(
     List<X509Certificate> authorities,
     List<X509Certificate> chain,
     PrivateKey key,
-    Set<String> revoked) {
+    RevokedList revoked) {
   public static final String AUTHORITIES = "ca.crt";
   public static final String CERTIFICATE = "tls.crt";
   public static final String KEY = "tls.key";
@@ -44,7 +43,7 @@ public record TlsFiles(
             readCertificates(folder.resolve(AUTHORITIES)),
             readCertificates(folder.resolve(CERTIFICATE)),
             readKey(folder.resolve(KEY)),
-            readNames(folder.resolve(REVOKED)));
+            readRevoked(folder.resolve(REVOKED)));
     X509Certificate own = files.chain.get(0);
     if (CertificateHolder.of(own).isEmpty()) {
       throw unusable(folder.resolve(CERTIFICATE), "its subject is not CN=NAME, OU=refloat-ROLE");
@@ -68,14 +67,9 @@ public record TlsFiles(
     return parse(file, CertificateUtils::getPrivateKey);
   }
 
-  private static Set<String> readNames(Path file) {
+  private static RevokedList readRevoked(Path file) {
     try {
-      return Files.readAllLines(file).stream()
-          .map(String::strip)
-          .filter(name -> !name.isEmpty())
-          .collect(toUnmodifiableSet());
-    } catch (NoSuchFileException e) {
-      return Set.of();
+      return RevokedList.read(file);
     } catch (IOException e) {
       throw unusable(file, e.toString());
     }
@@ -104,7 +98,7 @@ public record TlsFiles(
       throw unusable(folder, AUTHORITIES + " lacks the certificate's own authority");
     }
     // Nodes often share a name, and would all shut each other out.
-    if (revoked.contains(holder().name())) {
+    if (revoked.names().contains(holder().name())) {
       throw unusable(folder, REVOKED + " names this certificate's own holder, " + holder().name());
     }
   }
@@ -128,8 +122,11 @@ public record TlsFiles(
   }
 
   private static <T> T parse(Path file, Parser<T> parser) {
-    try (InputStream in = Files.newInputStream(file)) {
-      return parser.parse(in);
+    try {
+      String text = String.join("\n", TextLines.of(file).parseAll(String::strip));
+      return parser.parse(new ByteArrayInputStream(text.getBytes(UTF_8)));
+    } catch (TextLines.BadLineException e) {
+      throw unusable(file, String.valueOf(e.getMessage()));
     } catch (NoSuchFileException e) {
       throw unusable(file, "it does not exist; see 'refloat certs --help'");
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

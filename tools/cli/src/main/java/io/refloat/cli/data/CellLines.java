@@ -1,14 +1,11 @@
 package io.refloat.cli.data;
 
-import static io.refloat.cli.frame.Escapes.unescape;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.ByteString;
-import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Escapes;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.Limits;
-import java.io.ByteArrayOutputStream;
+import io.refloat.protocol.TextLines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalLong;
@@ -26,12 +23,8 @@ final class CellLines {
   /** The largest change, with every byte escaped. */
   private static final int MAX_LINE_BYTES = 4 * Limits.MAX_CHANGE_BYTES;
 
-  private final InputStream in;
+  private final TextLines lines;
   private final Set<String> families;
-  private final byte[] buffer = new byte[1 << 16];
-  private int position;
-  private int limit;
-  private long lineNumber;
 
   record Line(
       ByteString row,
@@ -55,21 +48,26 @@ final class CellLines {
   }
 
   CellLines(InputStream in, Set<String> families) {
-    this.in = in;
+    this.lines = new TextLines(in, MAX_LINE_BYTES);
     this.families = families;
   }
 
-  /** Null at the end. A bad line is a {@link CommandFailure} that gives its number. */
+  /** Null at the end. Throws {@link TextLines.BadLineException}. */
   @Nullable Line next() throws IOException {
+    String text;
+    do {
+      text = lines.next();
+      if (text == null) {
+        return null;
+      }
+      if (!lines.isTerminated()) {
+        throw lines.bad("it does not end with a newline, so the input may have been cut off");
+      }
+    } while (text.isBlank());
     try {
-      String text;
-      do {
-        lineNumber++;
-        text = readLine();
-      } while (text != null && text.isEmpty());
-      return text == null ? null : parse(text);
+      return parse(text);
     } catch (IllegalArgumentException | RefloatException e) {
-      throw new CommandFailure("line " + lineNumber + ": " + e.getMessage(), e);
+      throw lines.bad(String.valueOf(e.getMessage()));
     }
   }
 
@@ -93,10 +91,10 @@ final class CellLines {
     boolean picked = timed && fields[3].endsWith(PICKED);
     var line =
         new Line(
-            unescape(fields[0]),
+            Escapes.keyInFile(fields[0]),
             family,
-            unescape(fields[1].substring(colon + 1)),
-            unescape(fields[2]),
+            Escapes.argument(fields[1].substring(colon + 1)),
+            Escapes.argument(fields[2]),
             timed ? OptionalLong.of(microsOf(fields[3], picked)) : OptionalLong.empty(),
             picked);
     var _ = line.addTo(RowChange.of(line.row())); // checks the sizes
@@ -109,38 +107,5 @@ final class CellLines {
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("a timestamp must be @ and a number of microseconds", e);
     }
-  }
-
-  private @Nullable String readLine() throws IOException {
-    var line = new ByteArrayOutputStream();
-    while (position < limit || refill()) {
-      int start = position;
-      while (position < limit && buffer[position] != '\n') {
-        position++;
-      }
-      line.write(buffer, start, position - start);
-      if (line.size() > MAX_LINE_BYTES) {
-        throw new IllegalArgumentException("it is longer than " + MAX_LINE_BYTES + " bytes");
-      }
-      if (position < limit) {
-        position++;
-        return withoutReturn(line.toString(ISO_8859_1));
-      }
-    }
-    if (line.size() > 0) {
-      throw new IllegalArgumentException(
-          "it does not end with a newline, so the input may have been cut off");
-    }
-    return null;
-  }
-
-  private boolean refill() throws IOException {
-    position = 0;
-    limit = in.read(buffer);
-    return limit > 0;
-  }
-
-  private static String withoutReturn(String line) {
-    return line.endsWith("\r") ? line.substring(0, line.length() - 1) : line;
   }
 }

@@ -1,6 +1,5 @@
 package io.refloat.cli.data;
 
-import io.refloat.client.TableInfo;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +13,8 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.client.TableInfo;
+import io.refloat.protocol.TextLines;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Parameters;
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
       "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
       "An s after it says that a server picked it, so that a gateway's put at its millisecond replaces it.",
-      "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
+      "The input is UTF-8. Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
           + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."
     },
@@ -69,7 +70,7 @@ public final class ImportCommand extends ClientCommand {
       while (lines.next() != null) {
         cells++;
       }
-    } catch (CommandFailure badLine) {
+    } catch (TextLines.BadLineException badLine) {
       throw new CommandFailure(badLine.getMessage() + "; nothing was imported", badLine);
     }
     return cells;

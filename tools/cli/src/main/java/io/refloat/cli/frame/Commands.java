@@ -48,7 +48,7 @@ public final class Commands {
     for (int i = 0; i < arguments.length; i++) {
       if (arguments[i].indexOf(UNDECODABLE) >= 0) {
         return refuse(
-            "argument %d is not valid text in this locale; use UTF-8 and a locale that is installed, or 'refloat import' for any bytes"
+            "argument %d is not valid text in this locale; use UTF-8 and a locale that is installed, or \\xNN in a key or in 'refloat import' for any bytes"
                 .formatted(i + 1),
             arguments);
       }

@@ -3,13 +3,17 @@ package io.refloat.cli.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.TextLines;
 import java.util.HexFormat;
 
 /**
  * Any bytes as one line of text without tabs. UTF-8 stands for itself, but for {@code \\}, {@code
- * \t}, {@code \n} and {@code \r}; other control characters and binary data are {@code \xNN}.
+ * \t}, {@code \n} and {@code \r}; other control characters, byte order marks and binary data are
+ * {@code \xNN}.
  */
 public final class Escapes {
+  private static final String ESCAPED_MARK = "\\xef\\xbb\\xbf";
+
   private Escapes() {}
 
   public static String escape(ByteString bytes) {
@@ -23,6 +27,7 @@ public final class Escapes {
         case '\t' -> escaped.append("\\t");
         case '\n' -> escaped.append("\\n");
         case '\r' -> escaped.append("\\r");
+        case TextLines.BYTE_ORDER_MARK -> escaped.append(ESCAPED_MARK);
         default -> {
           if (Character.isISOControl(c) || (c > 0x7f && !isText)) {
             // In UTF-8, a control character beyond ASCII is this byte and then its own number.
@@ -37,9 +42,22 @@ public final class Escapes {
     return escaped.toString();
   }
 
-  /** A key or qualifier on the command line, which is written as every command prints it. */
+  /**
+   * A key or qualifier on the command line or in a file, which is written as every command prints
+   * it.
+   */
   public static ByteString argument(String text) {
     return unescape(ByteString.copyFromUtf8(text).toString(ISO_8859_1));
+  }
+
+  /** The key with which a line of a file begins. Joined files may have left their marks there. */
+  public static ByteString keyInFile(String text) {
+    if (text.indexOf(TextLines.BYTE_ORDER_MARK) == 0) {
+      throw new IllegalArgumentException(
+          "it begins with a byte order mark; remove that, or write %s if it is part of the key"
+              .formatted(ESCAPED_MARK));
+    }
+    return argument(text);
   }
 
   /** Undoes {@link #escape} on text that was read as ISO 8859-1, a character for each byte. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.refloat.protocol.TextLines;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -103,7 +104,7 @@ public final class Output {
 
   /** Says why there is no result. A command that can do so throws {@link CommandFailure}. */
   public synchronized void failure(String message) {
-    String line = message.strip().replaceAll("\\s*\\R\\s*", " ");
+    String line = TextLines.visible(message.strip().replaceAll("\\s*\\R\\s*", " "));
     finish(Map.of("error", line));
     note("refloat: " + line);
   }

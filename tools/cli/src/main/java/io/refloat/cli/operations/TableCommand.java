@@ -1,5 +1,7 @@
 package io.refloat.cli.operations;
 
+import io.refloat.cli.frame.TypedFiles;
+import com.google.common.base.CharMatcher;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -61,7 +63,7 @@ public final class TableCommand {
     @Option(
         names = "--splits",
         paramLabel = "FILE",
-        description = "Instead, the first key of each shard but the first, one to a line.")
+        description = "Instead, the first key of each shard but the first, one to a line. Spaces around a key are dropped; write \\x20 to keep one.")
     private @Nullable Path splits;
 
     @Option(
@@ -71,22 +73,21 @@ public final class TableCommand {
     private boolean wholeMillis;
 
     @Override
-    OperationRequest request(String table, Admin admin) throws IOException {
+    OperationRequest request(String table, Admin admin) {
       List<Family> parsed = families.stream().map(FamilyText::parse).toList();
       return OperationRequest.createTable(
           table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS);
     }
 
-    private List<ByteString> splitKeys() throws IOException {
+    private List<ByteString> splitKeys() {
       if (splits == null) {
         return OperationRequest.evenHexSplits(shards == null ? 1 : shards);
       }
       if (shards != null) {
         throw new CommandFailure("give either --shards or --splits");
       }
-      return Files.readAllLines(splits, ISO_8859_1).stream()
-          .filter(line -> !line.isEmpty())
-          .map(Escapes::unescape)
+      return TypedFiles.parse(splits, line -> Escapes.keyInFile(CharMatcher.whitespace().trimFrom(line))).stream()
+          .filter(key -> !key.isEmpty())
           .sorted(ByteString.unsignedLexicographicalComparator())
           .toList();
     }

@@ -3,18 +3,13 @@ package io.refloat.cli.run;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.security.TlsCredentials;
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes up a node's renewed certificate while it runs, since a restart would cost a recovery. */
 final class CertificateRenewal {
-  private static final Logger log = LoggerFactory.getLogger(CertificateRenewal.class);
-
   /** It looks rather than being told, since a user may have only 128 watchers of files. */
   private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
 
   private final TlsCredentials credentials;
-  private String lastComplaint = "";
 
   private CertificateRenewal(TlsCredentials credentials) {
     this.credentials = credentials;
@@ -36,27 +31,10 @@ final class CertificateRenewal {
     try {
       while (true) {
         environment.sleep(LOOK_EVERY);
-        look();
+        credentials.look();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private void look() {
-    try {
-      if (credentials.renew()) {
-        log.info(
-            "Using new credentials, which expire at {} and shut out {}",
-            credentials.expiry(),
-            credentials.revoked());
-      }
-      lastComplaint = "";
-    } catch (IllegalArgumentException e) {
-      if (!lastComplaint.equals(e.toString())) {
-        log.warn("Keeping the credentials that were read before: {}", e.getMessage());
-      }
-      lastComplaint = e.toString();
     }
   }
 }

@@ -4,8 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.refloat.cli.frame.CommandFailure;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.refloat.cli.frame.TypedFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,13 +86,17 @@ final class ConfigFile {
   }
 
   private static JsonNode parse(Path path) {
+    List<String> lines = TypedFiles.parse(path, line -> line);
     try {
-      return new TomlMapper().readTree(Files.readString(path));
+      return new TomlMapper().readTree(String.join("\n", lines));
     } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw new CommandFailure(path + line + ": " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new CommandFailure("cannot read " + path + ": " + e, e);
+      int number = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+      throw new CommandFailure(
+          number < 1 || number > lines.size()
+              ? path + ": " + e.getOriginalMessage()
+              : "%s, line %d: %s, at or before: %.200s"
+                  .formatted(path, number, e.getOriginalMessage(), lines.get(number - 1)),
+          e);
     }
   }
 

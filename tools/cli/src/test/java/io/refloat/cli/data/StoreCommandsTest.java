@@ -1,5 +1,8 @@
 package io.refloat.cli.data;
 
+import com.google.protobuf.ByteString;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -31,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The commands for data and operations, on one real cluster. Each test has a table of its own. */
 class StoreCommandsTest {
+  private static final String MARK = Character.toString(0xFEFF);
+
   @TempDir static Path folder;
 
   @BeforeAll
@@ -199,6 +204,55 @@ class StoreCommandsTest {
           .contains("line 2", "cut off", "nothing was imported");
     }
     assertThat(succeed("scan cut --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void filesAsEditorsSaveThemAreReadLikePlainOnes() throws IOException {
+    Path splits = Files.writeString(folder.resolve("saved"), MARK + "g \r\n  \r\n\tp\r\nx\\x20");
+    succeed("table create saved --family m --splits " + splits);
+    assertThat(shards("saved").findValuesAsText("start")).containsExactly("", "g", "p", "x ");
+
+    assertThat(importInto("saved", MARK + "a\tm:q\t1\r\n\t\t\r\nb\tm:q\t2\r\n").err()).isEmpty();
+    assertThat(succeed("scan saved --tsv").out()).isEqualTo("a\tm:q\t1\nb\tm:q\t2\n");
+  }
+
+  @Test
+  void otherEncodingsAndJoinedFilesAreRefusedWithTheirLine() throws IOException {
+    succeed("table create foreign --family m");
+    String cells = "a\tm:q\tv\nZürich\tm:q\tv\n";
+    assertThat(importInto("foreign", cells.getBytes(ISO_8859_1)).err()).contains("line 2", "UTF-8");
+    assertThat(importInto("foreign", cells.getBytes(UTF_16LE)).err()).contains("line 1", "UTF-8");
+    assertThat(importInto("foreign", cells + MARK + cells).err()).contains("line 3", "order mark");
+    assertThat(importInto("foreign", "a\tm" + MARK + ":q\tv\n").err()).contains("'m<U+FEFF>'");
+    assertThat(succeed("scan foreign --tsv").out()).isEmpty();
+
+    Path splits = Files.writeString(folder.resolve("foreign"), "g\rp\r");
+    fail("table create split --family m --splits " + splits, "line 1: it has a carriage return");
+  }
+
+  @Test
+  void anyBytesSurviveAnExportAndAnImport() {
+    succeed("table create exported --family m");
+    succeed("table create imported --family m");
+    List<ByteString> odd =
+        Stream.concat(
+                Stream.of("", " ", "\r", "\r\n", "\\n", "\"", "#", "@1", "é", MARK)
+                    .map(ByteString::copyFromUtf8),
+                IntStream.range(0, 256).mapToObj(i -> ByteString.copyFrom(new byte[] {(byte) i})))
+            .toList();
+    var coordinators = LocalCluster.open(folder).layout().coordinators();
+    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
+      Table exported = client.table("exported");
+      exported.writeAll(
+          odd.stream().map(it -> RowChange.of(copyFromUtf8(MARK).concat(it)).put("m", it, it)).toList());
+
+      assertThat(importInto("imported", succeed("scan exported --tsv --versions 1").out()).err())
+          .isEmpty();
+
+      assertThat(client.table("imported").scan(Scan.all()).stream().toList())
+          .hasSizeGreaterThan(256)
+          .isEqualTo(exported.scan(Scan.all()).stream().toList());
+    }
   }
 
   @Test
@@ -402,8 +456,12 @@ class StoreCommandsTest {
   }
 
   private static Invocation importInto(String table, String lines) {
+    return importInto(table, lines.getBytes(UTF_8));
+  }
+
+  private static Invocation importInto(String table, byte[] input) {
     InputStream before = System.in;
-    System.setIn(new ByteArrayInputStream(lines.getBytes(UTF_8)));
+    System.setIn(new ByteArrayInputStream(input));
     try {
       return refloat("import " + table);
     } finally {

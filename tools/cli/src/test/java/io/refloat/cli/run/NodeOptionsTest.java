@@ -72,6 +72,15 @@ class NodeOptionsTest {
   }
 
   @Test
+  void aFileAsWindowsSavesItIsReadAndWhatCannotBeSeenIsShown() throws IOException {
+    String saved = Character.toString(0xFEFF) + SOUND.replace("\n", "\r\n");
+
+    assertThat(check("server", saved).err()).isEmpty();
+    assertThat(check("server", saved + "lease-ms =" + Character.toString(0xA0) + "1\r\n").err())
+        .contains("line 8", "lease-ms =<U+00A0>1");
+  }
+
+  @Test
   void aRolesSectionOverridesAllAndTheCommandLineOverridesBoth() throws IOException {
     String file = SOUND + "[server]\nrack = 'no spaces'\n";
 

@@ -1,0 +1,91 @@
+package io.refloat.localcluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.TlsCredentials;
+import io.refloat.protocol.security.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A folder of credentials whose files people have typed or pasted. */
+class TypedCredentialsTest {
+  private static final String MARK = Character.toString(0xFEFF);
+
+  @TempDir Path root;
+
+  @BeforeEach
+  void issue() throws IOException {
+    CertificateAuthority.create(root, List.of(), Duration.ofDays(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "laptop",
+        " laptop\t# stolen",
+        "# stolen\r\n\r\nlaptop",
+        "\"laptop\"",
+        "CN=laptop",
+        "CN = laptop, OU = refloat-admin",
+        "OU=refloat-admin,CN=laptop",
+        "laptop (read-write)"
+      })
+  void aHolderIsRevokedHoweverItIsNamed(String line) throws IOException {
+    Files.writeString(list(), MARK + line + "\r\n");
+
+    assertThat(TlsCredentials.read(folder()).revoked()).containsExactly("laptop");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a b", "a,b", "a // stolen", "a#b", "a (b)", "a\rb", "Zürich", "a\0"})
+  void aLineThatIsNotUnderstoodIsRefusedAndShieldsNobody(String line) throws IOException {
+    Files.writeString(list(), "earlier\n");
+    TlsCredentials running = TlsCredentials.read(folder());
+    Files.writeString(list(), "before\n" + line + "\nafter", ISO_8859_1);
+
+    assertThatThrownBy(() -> TlsCredentials.read(folder())).hasMessageContaining("line 2");
+    assertThatThrownBy(running::renew).hasMessageContainingAll(TlsFiles.REVOKED, "line 2");
+    assertThat(running.revoked()).contains("earlier", "before", "after");
+
+    Files.writeString(list(), "earlier\n");
+    assertThat(running.renew()).isTrue();
+    assertThat(running.revoked()).containsExactly("earlier");
+  }
+
+  @Test
+  void aLinkThatLeadsNowhereIsNotAnEmptyList() throws IOException {
+    Files.createSymbolicLink(list(), root.resolve("not-mounted"));
+
+    assertThatThrownBy(() -> TlsCredentials.read(folder())).hasMessageContaining(TlsFiles.REVOKED);
+  }
+
+  @Test
+  void certificatesAndKeysMayBeSavedOnWindows() throws IOException {
+    TlsFiles plain = TlsFiles.read(folder());
+    for (String name : List.of(TlsFiles.AUTHORITIES, TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+      Path file = folder().resolve(name);
+      Files.writeString(file, MARK + Files.readString(file).replaceAll("\\R", "\r\n"));
+    }
+
+    assertThat(TlsFiles.read(folder())).isEqualTo(plain);
+  }
+
+  private Path folder() {
+    return new CertificateAuthority(root).folderOf(AccessRole.NODE);
+  }
+
+  private Path list() {
+    return folder().resolve(TlsFiles.REVOKED);
+  }
+}
