@@ -78,6 +78,18 @@ public final class OperationRequest {
     return new OperationRequest(on(table).setAlterTable(alter));
   }
 
+  /**
+   * The same alteration, but refused if it would drop a family or lower a limit, with a message
+   * that says what would go. That is judged again when it has its turn, and it is then rolled back.
+   */
+  public OperationRequest keepingCells() {
+    if (!message.hasAlterTable()) {
+      throw RefloatException.invalid("only an alteration can be told to keep cells");
+    }
+    return new OperationRequest(
+        message.toBuilder().setAlterTable(message.getAlterTable().toBuilder().setKeepsCells(true)));
+  }
+
   public static OperationRequest dropTable(String table) {
     return new OperationRequest(on(table).setDropTable(DropTable.getDefaultInstance()));
   }

@@ -55,7 +55,10 @@ class CrashAtEveryRecordTest {
   void anAlterReachesEveryServerOfTheTable(Trouble trouble) {
     check(
         new AlterTable(
-            "t", List.of(FamilyAlteration.to(FamilyDescriptor.wanted("g", 2, 0))), List.of("f")),
+            "t",
+            List.of(FamilyAlteration.to(FamilyDescriptor.wanted("g", 2, 0))),
+            List.of("f"),
+            false),
         trouble,
         (scenario, state) -> {
           TableState table = state.tableNamed("t").orElseThrow();

@@ -220,7 +220,7 @@ final class OperationParser {
     dropped.forEach(OperationParser::familyName);
     requireDistinct(
         Stream.concat(changes.stream().map(FamilyAlteration::name), dropped.stream()).toList());
-    return new AlterTable(table, changes, dropped);
+    return new AlterTable(table, changes, dropped, asked.getKeepsCells());
   }
 
   private static FamilyAlteration change(io.refloat.protocol.admin.FamilyChange asked) {

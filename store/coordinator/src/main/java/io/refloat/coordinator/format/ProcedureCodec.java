@@ -87,8 +87,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               .list(families, StateEncoder::family)
               .list(keys, StateEncoder::key)
               .granularity(granularity);
-      case AlterTable(var table, var changes, var dropped) ->
-          out.number(9)
+      case AlterTable(var table, var changes, var dropped, boolean keepsCells) ->
+          out.number(keepsCells ? 41 : 9)
               .text(table)
               .list(changes, ProcedureCodec::write)
               .list(dropped, StateEncoder::text);
@@ -120,9 +120,12 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
-      case 9 ->
+      case 9, 41 ->
           new AlterTable(
-              in.text(), in.list(ProcedureCodec::familyChange), in.list(StateDecoder::text));
+              in.text(),
+              in.list(ProcedureCodec::familyChange),
+              in.list(StateDecoder::text),
+              tag == 41);
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());

@@ -14,8 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Adds, changes and drops a table's families, while it serves. */
-public record AlterTable(String table, List<FamilyAlteration> changes, List<String> dropped)
+/**
+ * Adds, changes and drops a table's families, while it serves.
+ *
+ * @param keepsCells whether it is refused if it would delete any
+ */
+public record AlterTable(
+    String table, List<FamilyAlteration> changes, List<String> dropped, boolean keepsCells)
     implements Operation {
 
   @Override
@@ -52,7 +57,12 @@ public record AlterTable(String table, List<FamilyAlteration> changes, List<Stri
   public Optional<Refusal> refusal(ClusterState state) {
     return Refusal.unlessTableExists(state, table)
         .or(() -> refusal(tableIn(state).schema()))
-        .or(() -> tooLarge(state));
+        .or(() -> tooLarge(state))
+        .or(() -> unconfirmed(tableIn(state).schema()));
+  }
+
+  private Optional<Refusal> unconfirmed(TableDescriptor schema) {
+    return keepsCells ? CellLosses.refusal(schema, familiesLeftOf(schema)) : Optional.empty();
   }
 
   private Optional<Refusal> tooLarge(ClusterState state) {

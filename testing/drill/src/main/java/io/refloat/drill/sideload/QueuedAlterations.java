@@ -80,7 +80,7 @@ public final class QueuedAlterations {
     var command = new ArrayList<>(java);
     command.addAll(List.of("-Xmx128m", "-XX:TieredStopAtLevel=1", Jvm.MAIN_CLASS));
     command.addAll(List.of("table", "alter", table, "--family=" + FAMILY + "," + limit));
-    command.add("--no-wait");
+    command.addAll(List.of("--no-wait", "--yes"));
     command.add(
         load.coordinators().stream()
             .map(Address::toString)

@@ -31,7 +31,8 @@ public final class Durations {
         }
       }
     }
-    throw new IllegalArgumentException("'" + text + "' is not a time such as 500ms, 30s or 7d");
+    throw new IllegalArgumentException(
+        "'" + text + "' is not a time such as 500ms, 30s, 5m (minutes), 12h or 7d");
   }
 
   /** In the largest unit that gives a whole number. */

@@ -3,6 +3,7 @@ package io.refloat.cli.operations;
 import io.refloat.cli.frame.Durations;
 import io.refloat.client.Family;
 import io.refloat.client.FamilyChange;
+import io.refloat.protocol.DurationWords;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -42,6 +43,18 @@ final class FamilyText {
       }
     }
     return family;
+  }
+
+  /** A sentence for each limit on age among {@code texts}. */
+  static List<String> agesInWords(List<String> texts) {
+    return texts.stream()
+        .map(FamilyText::parse)
+        .filter(family -> !family.maxAge().isZero())
+        .map(
+            it ->
+                "Cells of family '%s' will expire when they are %s old."
+                    .formatted(it.name(), DurationWords.of(it.maxAge())))
+        .toList();
   }
 
   static String format(Family family) {

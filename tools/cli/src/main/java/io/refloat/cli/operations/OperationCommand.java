@@ -7,6 +7,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.protocol.admin.Operation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,6 +34,11 @@ abstract class OperationCommand extends ClientCommand {
 
   abstract OperationRequest request(Admin admin) throws IOException;
 
+  /** What the user should know of a request that was accepted. */
+  List<String> notes() {
+    return List.of();
+  }
+
   @Override
   protected final void run(RefloatClient client) throws IOException {
     OperationRequest request =
@@ -43,5 +49,6 @@ abstract class OperationCommand extends ClientCommand {
     } else {
       Waiting.until(Operation.State.COMPLETED, client.admin(), id, output());
     }
+    notes().forEach(output()::note);
   }
 }

@@ -1,23 +1,20 @@
 package io.refloat.cli.operations;
 
-import io.refloat.cli.frame.TypedFiles;
-import com.google.common.base.CharMatcher;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.TextTable;
+import io.refloat.cli.frame.TypedFiles;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.TableInfo;
 import io.refloat.protocol.table.Granularity;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +60,8 @@ public final class TableCommand {
     @Option(
         names = "--splits",
         paramLabel = "FILE",
-        description = "Instead, the first key of each shard but the first, one to a line. Spaces around a key are dropped; write \\x20 to keep one.")
+        description =
+            "Instead, the first key of each shard but the first, one to a line. Spaces around a key are dropped; write \\x20 to keep one.")
     private @Nullable Path splits;
 
     @Option(
@@ -79,6 +77,11 @@ public final class TableCommand {
           table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS);
     }
 
+    @Override
+    List<String> notes() {
+      return FamilyText.agesInWords(families);
+    }
+
     private List<ByteString> splitKeys() {
       if (splits == null) {
         return OperationRequest.evenHexSplits(shards == null ? 1 : shards);
@@ -86,7 +89,9 @@ public final class TableCommand {
       if (shards != null) {
         throw new CommandFailure("give either --shards or --splits");
       }
-      return TypedFiles.parse(splits, line -> Escapes.keyInFile(CharMatcher.whitespace().trimFrom(line))).stream()
+      return TypedFiles.parse(
+              splits, line -> Escapes.keyInFile(CharMatcher.whitespace().trimFrom(line)))
+          .stream()
           .filter(key -> !key.isEmpty())
           .sorted(ByteString.unsignedLexicographicalComparator())
           .toList();
@@ -134,23 +139,30 @@ public final class TableCommand {
     @Option(
         names = {"--family", "--add-family"},
         paramLabel = FamilyText.LABEL,
-        description = "Add this family, or change the limits given. An age of 0 is for ever.")
+        description =
+            "Add this family, or change the limits given. An age is in ms, s, m (minutes), h or d, and 0 is for ever.")
     private List<String> set = new ArrayList<>();
 
     @Option(names = "--drop-family", paramLabel = "F", description = "Delete it and its cells.")
     private List<String> drop = new ArrayList<>();
 
-    @Option(names = "--yes", description = "Confirm that cells are to be deleted.")
+    @Option(
+        names = "--yes",
+        description =
+            "Confirm that cells are to be deleted, by a drop or a lower limit. Without it, the command says which would be.")
     private boolean confirmed;
 
     @Override
     OperationRequest request(String table, Admin admin) {
-      if (!drop.isEmpty() && !confirmed) {
-        throw new CommandFailure(
-            "dropping a family deletes its cells for good; confirm with --yes");
-      }
-      return OperationRequest.changeFamilies(
-          table, set.stream().map(FamilyText::parseChange).toList(), drop);
+      OperationRequest alter =
+          OperationRequest.changeFamilies(
+              table, set.stream().map(FamilyText::parseChange).toList(), drop);
+      return confirmed ? alter : alter.keepingCells();
+    }
+
+    @Override
+    List<String> notes() {
+      return FamilyText.agesInWords(set);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.refloat.cli.data;
 
+import java.time.Instant;
+import io.refloat.localcluster.Role;
 import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -385,6 +387,43 @@ class StoreCommandsTest {
     succeed("table drop again --yes");
     succeed("table create again --family a");
     assertThat(succeed("scan again --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void whateverWouldDeleteCellsSaysWhichAndNeedsConfirming() {
+    assertThat(succeed("table create limits --family a,versions=3,age=30d --family b").err())
+        .contains("family 'a' will expire when they are 30 days old");
+    long hourAgo = Instant.now().minusSeconds(3_600).toEpochMilli() * 1_000;
+    assertThat(importInto("limits", "r\ta:q\tv\t@" + hourAgo + "\n").exitCode()).isZero();
+
+    String alter = "table alter limits --family ";
+    fail(alter + "a,age=6m", "older than 6 minutes (they are now kept for 30 days); confirm with --yes");
+    fail(alter + "b,age=1d", "older than 1 day (they are now kept for ever)");
+    fail(alter + "a,versions=2 --drop-family b", "(3 are now kept), and family 'b' with all its cells");
+    for (String harmless : List.of("a", "a,age=30d", "a,age=31d", "a,versions=4", "a,age=0", "c,age=1s")) {
+      succeed(alter + harmless);
+    }
+    assertThat(succeed("table list").out()).contains("a,versions=4 b c,age=1s");
+    assertThat(succeed("scan limits --tsv").out()).isEqualTo("r\ta:q\tv\n");
+
+    assertThat(succeed(alter + "a,age=6m --yes").err()).contains("6 minutes");
+    assertThat(succeed("scan limits --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void aRaiseThatHasBecomeALoweringByItsTurnIsRolledBackByTheNextCoordinator() throws Exception {
+    succeed("table create raced --family m,age=1d");
+    String hold = succeed("table hold raced --no-wait").out().strip();
+    succeed("table alter raced --family m,age=91d --no-wait");
+    String late = succeed("table alter raced --family m,age=2d --no-wait").out().strip();
+    LocalCluster cluster = LocalCluster.open(folder);
+    cluster.refresh();
+    cluster.kill(cluster.layout().withRole(Role.COORDINATOR));
+    succeed("cluster up");
+
+    succeed("op cancel " + hold);
+    fail("op wait " + late, "older than 2 days (they are now kept for 91 days)");
+    assertThat(succeed("table list").out()).contains("m,age=91d");
   }
 
   @Test
