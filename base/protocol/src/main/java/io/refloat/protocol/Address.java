@@ -9,7 +9,7 @@ public record Address(String host, int port) {
   private static final int HTTP_PORT_OFFSET = 1_000;
 
   public Address {
-    if (host.isEmpty() || port < 0 || port > 65_535) {
+    if (host.isEmpty() || host.contains("@") || port < 0 || port > 65_535) {
       throw new IllegalArgumentException("not a valid HOST:PORT: '" + host + ":" + port + "'");
     }
   }

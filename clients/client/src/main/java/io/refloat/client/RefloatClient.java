@@ -5,6 +5,8 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
@@ -17,7 +19,9 @@ import java.util.Optional;
  * same time travel together. Data goes straight to the servers, so it keeps flowing while the
  * coordinator is away.
  *
- * <p>Futures complete on the client's own threads, so their callbacks must not block. There, a blocking call of any client throws {@link IllegalStateException} and sends nothing. So does a wait for one of these futures, though its request goes on.
+ * <p>Futures complete on the client's own threads, so their callbacks must not block. There, a
+ * blocking call of any client throws {@link IllegalStateException} and sends nothing. So does a
+ * wait for one of these futures, though its request goes on.
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
@@ -46,9 +50,21 @@ public final class RefloatClient implements AutoCloseable {
     this.rows = rows;
   }
 
-  /** Connects to the cluster whose coordinators are at {@code HOST:PORT,HOST:PORT,...}. */
-  public static RefloatClient connect(String coordinators) {
-    return connect(Address.parseAll(coordinators), ClientOptions.DEFAULT);
+  /**
+   * Connects to the cluster at {@code ID@HOST:PORT,HOST:PORT,...}: its id, and its coordinators.
+   * Without {@code ID@}, it is whichever cluster those agree on.
+   */
+  public static RefloatClient connect(String cluster) {
+    return connect(cluster, ClientOptions.DEFAULT);
+  }
+
+  /** If the options name a cluster too, it must be the same. */
+  public static RefloatClient connect(String cluster, ClientOptions options) {
+    ClusterAddress address = ClusterAddress.parse(cluster);
+    var named = new ClusterBinding();
+    named.bindTo(options.clusterId());
+    named.bindTo(address.id());
+    return connect(address.coordinators(), options.withClusterId(named.id()));
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Optional;
  * <pre>
  * cluster.json       a local cluster's layout, or else
  * machine.json       a machine's plan
+ * cluster-id         the id of its cluster, once that has served
  * logs/NODE.log      everything that the node printed
  * logs/NODE-gc.log   on a machine, its collector's pauses
  * nodes/NODE/data/   its disk
@@ -86,6 +87,10 @@ record ClusterFolder(Path root) {
     return Files.exists(authority().root())
         ? Optional.of(authority().folderOf(role))
         : Optional.empty();
+  }
+
+  SavedClusterId clusterId() {
+    return new SavedClusterId(root.resolve("cluster-id"));
   }
 
   Path layoutFile() {
@@ -164,7 +169,7 @@ record ClusterFolder(Path root) {
     sync(root);
   }
 
-  private static void sync(Path path) throws IOException {
+  static void sync(Path path) throws IOException {
     try (var opened = FileChannel.open(path)) {
       opened.force(true);
     }

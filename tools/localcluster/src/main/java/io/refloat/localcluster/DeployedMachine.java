@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import io.refloat.protocol.ClusterAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +31,11 @@ public final class DeployedMachine {
     return folder.readPlan().map(plan -> new DeployedMachine(folder, plan));
   }
 
-  /** Saves {@code plan} for the nodes that are started from now on. Starts nothing. */
-  public static DeployedMachine setUp(Path path, MachinePlan plan)
+  /**
+   * Saves {@code plan} for the nodes that are started from now on. Starts nothing. Unless {@code
+   * clusterId} is given, the machine keeps to the first cluster that its nodes find.
+   */
+  public static DeployedMachine setUp(Path path, MachinePlan plan, long clusterId)
       throws IOException, InterruptedException {
     Machine.current().requireRoomFor(plan);
     ClusterFolder folder = ClusterFolder.at(path);
@@ -40,6 +44,7 @@ public final class DeployedMachine {
     }
     Files.createDirectories(folder.root());
     try (var _ = folder.lock()) {
+      long agreed = folder.clusterId().agreeingWith(clusterId);
       Optional<DeployedMachine> before = open(path);
       if (before.isPresent()) {
         before.get().requireMayBecome(plan);
@@ -47,9 +52,15 @@ public final class DeployedMachine {
       } else {
         LocalCluster.killStrays(path);
       }
+      folder.clusterId().save(agreed);
       folder.writePlan(plan);
     }
     return new DeployedMachine(folder, plan);
+  }
+
+  /** Its cluster, as far as this machine knows it. */
+  public ClusterAddress cluster() {
+    return new ClusterAddress(folder.clusterId().read(), plan.coordinators());
   }
 
   public List<Node> nodes() {

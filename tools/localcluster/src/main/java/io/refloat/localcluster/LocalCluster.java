@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import io.refloat.protocol.ClusterAddress;
 import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,6 +95,11 @@ public final class LocalCluster {
     return layout;
   }
 
+  /** What clients connect to. It has the cluster's id once that has been {@link #up}. */
+  public ClusterAddress address() {
+    return new ClusterAddress(folder.clusterId().read(), layout.coordinators());
+  }
+
   public Path folder() {
     return folder.root();
   }
@@ -147,6 +153,7 @@ public final class LocalCluster {
     start(layout.nodes());
     try (var readiness = new Readiness(layout, credentials(AccessRole.NODE))) {
       processes.await(layout.nodes(), readiness::obstacle, progress);
+      folder.clusterId().save(readiness.clusterId());
     }
   }
 

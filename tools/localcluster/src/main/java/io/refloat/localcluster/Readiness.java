@@ -1,6 +1,7 @@
 package io.refloat.localcluster;
 
 import io.refloat.environment.Metrics;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.security.TlsCredentials;
 import io.refloat.storage.HdfsPlugin;
@@ -17,6 +18,7 @@ final class Readiness implements AutoCloseable {
 
   private final Layout layout;
   private final GrpcNetwork network;
+  private long clusterId = ClusterBinding.UNKNOWN;
 
   Readiness(Layout layout, Optional<Path> credentials) {
     this.network = new GrpcNetwork(credentials.map(TlsCredentials::read), Metrics.NONE);
@@ -26,6 +28,11 @@ final class Readiness implements AutoCloseable {
   /** The first thing that is not ready, or nothing if the cluster serves. */
   Optional<String> obstacle() {
     return obstacleInStorage().or(this::obstacleInStore).or(this::obstacleInGateways);
+  }
+
+  /** As the active coordinator last gave it. */
+  long clusterId() {
+    return clusterId;
   }
 
   @Override
@@ -54,6 +61,7 @@ final class Readiness implements AutoCloseable {
     if (view.status().isEmpty()) {
       return Optional.of("a coordinator to become active");
     }
+    clusterId = view.status().get().getClusterId();
     int offline = layout.shape().servers() == 0 ? 0 : view.status().get().getOfflineShards();
     return absent(Role.COORDINATOR, node -> view.answers().containsKey(node.address()))
         .or(() -> absent(Role.SERVER, view::countsAsLive))

@@ -107,6 +107,10 @@ sealed interface Site {
     @Override
     public List<String> arguments(Node node) {
       var words = new ArrayList<>(plan.crew(node.role()).arguments());
+      if (node.role() != Role.CATALOG && node.role() != Role.FILE_NODE) {
+        words.add(
+            "--cluster-id-file=" + folder.clusterId().file()); // those have it with their data
+      }
       if (Machine.touchesHeapsLater()) {
         words.add("--touch-heap");
       }

@@ -12,7 +12,6 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -142,15 +141,15 @@ class StrangersTest {
         });
   }
 
-  /** Only its servers could show it up, and it has one that is as wrong. */
+  /** Only its servers could show it up, and it has one that is as wrong. So it takes the id. */
   @Test
-  @KnownBug(id = "K39", failsWith = "Expecting code to raise a throwable")
   void norWhenTheStrayAloneAnswersAndHasAServer() {
     PlainCluster.run(
         cluster -> {
+          long id = cluster.status().getClusterId();
           Address stray = startOtherCluster(cluster);
           cluster.kill(COORDINATOR.host());
-          RefloatClient client = newClient(cluster, stray, COORDINATOR);
+          RefloatClient client = newClient(cluster, id, stray, COORDINATOR);
 
           assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
         });

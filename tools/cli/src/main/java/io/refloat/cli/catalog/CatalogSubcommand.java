@@ -28,6 +28,9 @@ abstract class CatalogSubcommand extends Subcommand {
   @Override
   protected final void run() throws InterruptedException {
     try (var network = new GrpcNetwork()) {
+      if (cluster() instanceof ClusterLocation.Remote(var address)) {
+        network.bindTo(address.id());
+      }
       run(new CatalogClient(network, Environment.system(), members()));
     }
   }

@@ -79,7 +79,10 @@ public final class StatusCommand extends Subcommand {
       StatusReport report =
           switch (cluster()) {
             case ClusterLocation.Local(var folder) -> ofLocal(LocalCluster.open(folder), network);
-            case ClusterLocation.Remote(var coordinators) -> ofRemote(coordinators, network);
+            case ClusterLocation.Remote(var address) -> {
+              network.bindTo(address.id());
+              yield ofRemote(address.coordinators(), network);
+            }
           };
       output().result(report, report::text);
     }

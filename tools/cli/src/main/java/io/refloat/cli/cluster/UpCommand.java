@@ -121,7 +121,12 @@ final class UpCommand extends Subcommand {
     output()
         .result(
             new Serving(
-                local.folder().toString(), local.layout().shape(), addresses, gateways, console),
+                local.folder().toString(),
+                local.layout().shape(),
+                local.address().toString(),
+                addresses,
+                gateways,
+                console),
             () -> describe(local, addresses) + describeGateway(local));
   }
 
@@ -152,7 +157,7 @@ final class UpCommand extends Subcommand {
         ? up
         : up
             + "\nClients connect to "
-            + String.join(",", addresses)
+            + local.address()
             + tls
             + "\nConsole: "
             + CoordinatorView.consoles(local.layout().coordinators());
@@ -161,6 +166,7 @@ final class UpCommand extends Subcommand {
   private record Serving(
       String folder,
       ClusterShape shape,
+      String address,
       List<String> coordinators,
       List<String> gateways,
       @Nullable String console) {}

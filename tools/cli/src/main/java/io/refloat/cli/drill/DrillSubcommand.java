@@ -55,7 +55,7 @@ public abstract class DrillSubcommand extends Subcommand {
   /** The coordinators, if this very command gave the cluster by their addresses. */
   final Optional<List<Address>> givenAddresses() {
     return clusterIsOnCommandLine() && cluster() instanceof ClusterLocation.Remote remote
-        ? Optional.of(remote.coordinators())
+        ? Optional.of(remote.address().coordinators())
         : Optional.empty();
   }
 

@@ -38,6 +38,7 @@ final class WitnessCommand extends DrillSubcommand {
     if (!clusterIsOnCommandLine()) {
       throw new CommandFailure("name the cluster with --cluster");
     }
-    return new WitnessDrill(cluster().coordinators(), gateways, shards, writesPerSecond, length);
+    return new WitnessDrill(
+        cluster().address().coordinators(), gateways, shards, writesPerSecond, length);
   }
 }

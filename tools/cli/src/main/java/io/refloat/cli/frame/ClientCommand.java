@@ -6,6 +6,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -32,9 +33,10 @@ public abstract class ClientCommand extends Subcommand {
   @Override
   protected final void run() throws Exception {
     cluster().requireRunning();
-    List<Address> coordinators = cluster().coordinators();
+    ClusterAddress address = cluster().address();
+    List<Address> coordinators = address.coordinators();
     var network = new GrpcNetwork();
-    var options = ClientOptions.DEFAULT.withTimeout(timeout);
+    var options = ClientOptions.DEFAULT.withTimeout(timeout).withClusterId(address.id());
     try (var client = RefloatClient.connect(coordinators, options, network, Environment.system())) {
       makeContact(coordinators, network);
       run(client);

@@ -1,28 +1,27 @@
 package io.refloat.cli.frame;
 
 import io.refloat.localcluster.LocalCluster;
-import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.ProcessCredentials;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** What {@code --cluster} names. */
 public sealed interface ClusterLocation {
   /** Anything with a slash is a folder, so a folder with an odd name can always be given. */
-  Pattern ADDRESSES = Pattern.compile("[^/]*:\\d+");
+  Pattern ADDRESSES = Pattern.compile("[^/]*:\\d+\\s*");
 
   static ClusterLocation parse(String text) {
     if (ADDRESSES.matcher(text).matches()) {
-      return new Remote(Address.parseAll(text));
+      return new Remote(ClusterAddress.parse(text));
     }
     return new Local(Path.of(text.isEmpty() ? ".refloat" : text));
   }
 
-  /** Where a client finds the coordinators. */
-  List<Address> coordinators();
+  /** Where a client finds the cluster, and which it must be. */
+  ClusterAddress address();
 
   /** The folder, for a command that works only on a local cluster. */
   Path folder();
@@ -38,8 +37,8 @@ public sealed interface ClusterLocation {
   /** A cluster on this machine, which need not exist yet. */
   record Local(Path folder) implements ClusterLocation {
     @Override
-    public List<Address> coordinators() {
-      return LocalCluster.open(folder).layout().coordinators();
+    public ClusterAddress address() {
+      return LocalCluster.open(folder).address();
     }
 
     @Override
@@ -60,7 +59,7 @@ public sealed interface ClusterLocation {
   }
 
   /** A cluster that somebody else started. */
-  record Remote(List<Address> coordinators) implements ClusterLocation {
+  record Remote(ClusterAddress address) implements ClusterLocation {
     @Override
     public Path folder() {
       throw new CommandFailure("this command needs a local cluster's folder, not addresses");

@@ -17,7 +17,7 @@ final class SharedOptions {
       scope = ScopeType.INHERIT,
       order = 1001,
       description =
-          "A local cluster's folder, or coordinators as HOST:PORT,... Default: $REFLOAT_CLUSTER,"
+          "A local cluster's folder, or a cluster's id and coordinators as [ID@]HOST:PORT,... Default: $REFLOAT_CLUSTER,"
               + " or else ./.refloat.")
   @Nullable String cluster;
 

@@ -12,6 +12,8 @@ import io.refloat.localcluster.MachinePlan;
 import io.refloat.localcluster.MachinePlan.Crew;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
+import io.refloat.protocol.ClusterBinding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -65,10 +67,10 @@ final class MachineUpCommand extends MachineSubcommand {
 
   @Option(
       names = "--coordinators",
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator, for the servers and the gateway.")
-  private List<Address> coordinators = List.of();
+      paramLabel = ClusterAddress.LABEL,
+      description =
+          "Every coordinator, for the servers and the gateway. Without the cluster's id, the machine keeps to the first cluster that it joins.")
+  private List<String> coordinators = List.of();
 
   @Option(names = "--servers", paramLabel = "N", description = "On ports 7401 and up.")
   private int servers;
@@ -142,7 +144,8 @@ final class MachineUpCommand extends MachineSubcommand {
     boolean asBefore =
         command.commandLine().getParseResult().matchedOptions().stream()
             .allMatch(option -> NOT_OF_THE_PLAN.contains(option.longestName()));
-    DeployedMachine machine = asBefore ? savedMachine() : DeployedMachine.setUp(dir, plan());
+    DeployedMachine machine =
+        asBefore ? savedMachine() : DeployedMachine.setUp(dir, plan(), named().id());
     // The nodes inherit this JVM's cache, which it drops without a word if it does not fit.
     if (!System.getProperty("java.vm.info", "").contains("sharing")) {
       output().note("There is no start-up cache that fits; 'refloat prepare' records one.");
@@ -153,6 +156,16 @@ final class MachineUpCommand extends MachineSubcommand {
     output().progress("starting " + machine.nodes().size() + " nodes");
     machine.up();
     printNodes(machine);
+    ClusterAddress known = machine.cluster();
+    if (known.id() != ClusterBinding.UNKNOWN && !known.coordinators().isEmpty()) {
+      output().note("Clients connect to " + known);
+    }
+  }
+
+  private ClusterAddress named() {
+    return coordinators.isEmpty()
+        ? new ClusterAddress(ClusterBinding.UNKNOWN, List.of())
+        : ClusterAddress.parse(String.join(",", coordinators));
   }
 
   /**
@@ -189,7 +202,7 @@ final class MachineUpCommand extends MachineSubcommand {
       crews.put(role, crew(role));
     }
     return new MachinePlan(
-        host, listen, rack, shared.catalog(), coordinators, crews, shared.hdfs());
+        host, listen, rack, shared.catalog(), named().coordinators(), crews, shared.hdfs());
   }
 
   private Crew crew(Role role) {

@@ -8,8 +8,10 @@ import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.api.OperationLog;
 import io.refloat.procedure.runner.RunnerSettings;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,16 +70,18 @@ final class CoordinatorCommand extends NodeCommand {
   @Override
   void check() {
     shared.check();
+    var _ = clusterId.expected(ClusterBinding.UNKNOWN);
     var _ = settings();
   }
 
   @Override
-  void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
+  void start(GrpcNetwork network, NodeProcess process)
+      throws InterruptedException, ExecutionException {
     CoordinatorSettings settings = settings();
     Logging.inBackground(OperationLog.class);
     SharedStorage storage =
-        clusterId.check(
-            process.own(shared.connect(timeouts.get(), network, process.environment())));
+        process.own(shared.connect(timeouts.get(), network, process.environment()));
+    clusterId.guard(ClusterBinding.UNKNOWN, storage, network, shared.hdfs() == null);
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());

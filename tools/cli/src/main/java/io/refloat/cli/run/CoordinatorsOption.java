@@ -1,6 +1,6 @@
 package io.refloat.cli.run;
 
-import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -9,8 +9,11 @@ final class CoordinatorsOption {
   @Option(
       names = "--coordinators",
       required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator, active or not.")
-  List<Address> all;
+      paramLabel = ClusterAddress.LABEL,
+      description = "The cluster's id if it is known, and every coordinator, active or not.")
+  private List<String> parts;
+
+  ClusterAddress get() {
+    return ClusterAddress.parse(String.join(",", parts));
+  }
 }

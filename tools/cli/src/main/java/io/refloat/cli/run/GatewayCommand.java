@@ -24,6 +24,7 @@ final class GatewayCommand extends NodeCommand {
   private static final int HEAP_PER_BYTE_FOR_CALLS = 3;
 
   @Mixin private CoordinatorsOption coordinators;
+  @Mixin private ClusterIdOption clusterId;
 
   /**
    * Off by default. It gains {@code NOT_FOUND} for a client that was meant for another instance;
@@ -40,18 +41,25 @@ final class GatewayCommand extends NodeCommand {
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
+    clusterId.bind(coordinators.get().id(), network);
     // Requests that are arriving, and replies that have not left, lie outside the heap.
     long memory =
         Math.min(
             Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE_FOR_CALLS, 2 * BufferShares.UNSENT);
     var settings =
         new GatewayPlugin.Settings(
-            name, rack, listen, coordinators.all, Optional.ofNullable(instance), memory);
+            name,
+            rack,
+            listen,
+            coordinators.get().coordinators(),
+            Optional.ofNullable(instance),
+            memory);
     process.own(GatewayPlugin.load().start(settings, network, process.environment()));
   }
 
   @Override
   void check() {
+    var _ = clusterId.expected(coordinators.get().id());
     if (instance != null && !instance.matches("projects/[^/]+/instances/[^/]+")) {
       throw new CommandFailure("--instance takes projects/P/instances/I, not '" + instance + "'");
     }

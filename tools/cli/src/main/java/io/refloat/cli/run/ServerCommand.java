@@ -10,6 +10,7 @@ import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,8 +103,9 @@ final class ServerCommand extends NodeCommand {
   private long splitAheadMillis = CheckpointPolicy.DEFAULT.interval().toMillis();
 
   @Override
-  void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
-    network.useControlLoopFor(coordinators.all);
+  void start(GrpcNetwork network, NodeProcess process)
+      throws InterruptedException, ExecutionException {
+    network.useControlLoopFor(coordinators.get().coordinators());
     // On fewer, a second set of threads only adds hand-offs.
     if (Runtime.getRuntime().availableProcessors() > 2) {
       network.usePortLoops();
@@ -111,20 +113,23 @@ final class ServerCommand extends NodeCommand {
     ServerSettings settings = settings();
     network.offerToRelayAt(settings.identity().advertised());
     SharedStorage storage =
-        clusterId.check(
-            process.own(shared.connect(timeouts.get(), network, process.environment())));
+        process.own(shared.connect(timeouts.get(), network, process.environment()));
+    clusterId.guard(coordinators.get().id(), storage, network, shared.hdfs() == null);
     process.own(StorageServer.start(settings, process.environment(), network, storage));
   }
 
   @Override
   void check() {
     shared.check();
+    var _ = clusterId.expected(coordinators.get().id());
     var _ = settings();
   }
 
   private ServerSettings settings() {
     var usual =
-        ServerSettings.of(new ServerIdentity(name, rack, listen, advertised()), coordinators.all);
+        ServerSettings.of(
+            new ServerIdentity(name, rack, listen, advertised()),
+            coordinators.get().coordinators());
     if (flushMemoryMib != null) {
       // Whoever sizes the memory tables also chooses the slack of a small heap.
       usual = usual.withHeap(Runtime.getRuntime().maxMemory());

@@ -1,16 +1,15 @@
 package io.refloat.cli.data;
 
-import java.time.Instant;
-import io.refloat.localcluster.Role;
-import com.google.protobuf.ByteString;
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
-import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.refloat.cli.Invocation;
 import io.refloat.client.Cell;
 import io.refloat.client.ClientOptions;
@@ -20,11 +19,14 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -246,7 +248,9 @@ class StoreCommandsTest {
     try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
       Table exported = client.table("exported");
       exported.writeAll(
-          odd.stream().map(it -> RowChange.of(copyFromUtf8(MARK).concat(it)).put("m", it, it)).toList());
+          odd.stream()
+              .map(it -> RowChange.of(copyFromUtf8(MARK).concat(it)).put("m", it, it))
+              .toList());
 
       assertThat(importInto("imported", succeed("scan exported --tsv --versions 1").out()).err())
           .isEmpty();
@@ -275,6 +279,24 @@ class StoreCommandsTest {
       assertThat(refloat("put dashes other m:q v --if-value=" + word).exitCode())
           .as(word)
           .isNotZero();
+    }
+  }
+
+  @Test
+  void theAddressThatIsPrintedNamesTheClusterAndNoOtherIdReachesIt() throws IOException {
+    long id = succeed("status --json").json().get("cluster_id").asLong();
+    String plain = LocalCluster.open(folder).layout().coordinators().getFirst().toString();
+    String named = id + "@" + plain;
+    assertThat(succeed("cluster up").out()).contains("Clients connect to " + named);
+    assertThat(Invocation.inProcess("table", "list", "--cluster=" + named).exitCode()).isZero();
+
+    assertThat(Invocation.inProcess("table", "list", "--timeout=2s", "--cluster=5@" + plain).err())
+        .contains("belongs to cluster " + id);
+    assertThat(Invocation.inProcess("table", "list", "--cluster=@" + plain).err())
+        .contains("is not a cluster's id");
+    var brief = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2));
+    try (var client = RefloatClient.connect("5@" + plain, brief)) {
+      assertThatThrownBy(client.admin()::tables).hasMessageContaining("belongs to cluster " + id);
     }
   }
 
@@ -397,10 +419,15 @@ class StoreCommandsTest {
     assertThat(importInto("limits", "r\ta:q\tv\t@" + hourAgo + "\n").exitCode()).isZero();
 
     String alter = "table alter limits --family ";
-    fail(alter + "a,age=6m", "older than 6 minutes (they are now kept for 30 days); confirm with --yes");
+    fail(
+        alter + "a,age=6m",
+        "older than 6 minutes (they are now kept for 30 days); confirm with --yes");
     fail(alter + "b,age=1d", "older than 1 day (they are now kept for ever)");
-    fail(alter + "a,versions=2 --drop-family b", "(3 are now kept), and family 'b' with all its cells");
-    for (String harmless : List.of("a", "a,age=30d", "a,age=31d", "a,versions=4", "a,age=0", "c,age=1s")) {
+    fail(
+        alter + "a,versions=2 --drop-family b",
+        "(3 are now kept), and family 'b' with all its cells");
+    for (String harmless :
+        List.of("a", "a,age=30d", "a,age=31d", "a,versions=4", "a,age=0", "c,age=1s")) {
       succeed(alter + harmless);
     }
     assertThat(succeed("table list").out()).contains("a,versions=4 b c,age=1s");

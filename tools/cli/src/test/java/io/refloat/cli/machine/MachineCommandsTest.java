@@ -70,6 +70,36 @@ class MachineCommandsTest {
   }
 
   @Test
+  void aMachineRemembersItsClusterAndRefusesAnotherAtTheSameAddresses() throws Exception {
+    succeed(up(STORE, "--file-nodes 3"));
+    succeed(up(CONTROL, "--catalog-member --coordinator"));
+    Path saved = folder.resolve(CONTROL + "/cluster-id");
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(saved));
+    String id = Files.readString(saved).strip();
+    assertThat(succeed("machine up" + dirOf(CONTROL)).err()).contains(id + "@" + CONTROL + ":7300");
+    succeed("machine down" + dirOf(STORE));
+    succeed("machine down" + dirOf(CONTROL));
+
+    String alone = up(CONTROL, "--coordinator");
+    assertThat(refloat(alone.replace("--coordinators ", "--coordinators 5@")).err())
+        .contains("names cluster " + id + ", not 5");
+    succeed(alone); // it need not wait for its catalog
+    succeed("machine down" + dirOf(CONTROL));
+
+    Path disk = folder.resolve(CONTROL + "/nodes/" + CONTROL + "-catalog-1/data");
+    Files.move(disk, folder.resolve("unmounted"));
+    refloat(up(CONTROL, "--catalog-member --coordinator"));
+    Path log = folder.resolve(CONTROL + "/logs/" + CONTROL + "-coordinator-1.log");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(log)
+                    .content()
+                    .containsPattern("belongs to cluster .* to cluster " + id));
+  }
+
+  @Test
   void noNodeStartsOnAMachineThatHoldsDataOfAnotherFormat() throws Exception {
     Path data =
         Files.createDirectories(folder.resolve(STORE + "/nodes/" + STORE + "-file-node-1/data"));
