@@ -18,8 +18,7 @@ public record Row(ByteString key, List<Cell> cells) {
 
   /** The newest value of a column, as UTF-8. */
   public Optional<String> text(String family, String qualifier) {
-    return cell(family, ByteString.copyFromUtf8(qualifier))
-        .map(cell -> cell.value().toStringUtf8());
+    return cell(family, Utf8Text.bytesOf(qualifier)).map(cell -> cell.value().toStringUtf8());
   }
 
   static Row of(io.refloat.protocol.data.Row message) {

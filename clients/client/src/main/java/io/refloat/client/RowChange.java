@@ -1,7 +1,5 @@
 package io.refloat.client;
 
-import static com.google.protobuf.ByteString.copyFromUtf8;
-
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
@@ -33,7 +31,7 @@ public final class RowChange {
   }
 
   public static RowChange of(String row) {
-    return of(copyFromUtf8(row));
+    return of(Utf8Text.bytesOf(row));
   }
 
   public ByteString row() {
@@ -46,7 +44,7 @@ public final class RowChange {
   }
 
   public RowChange put(String family, String qualifier, String value) {
-    return put(family, copyFromUtf8(qualifier), copyFromUtf8(value));
+    return put(family, Utf8Text.bytesOf(qualifier), Utf8Text.bytesOf(value));
   }
 
   /**

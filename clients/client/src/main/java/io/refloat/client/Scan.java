@@ -48,7 +48,7 @@ public record Scan(
   }
 
   public static Scan prefix(String prefix) {
-    return prefix(ByteString.copyFromUtf8(prefix));
+    return prefix(Utf8Text.bytesOf(prefix));
   }
 
   public Scan select(Cells cells) {

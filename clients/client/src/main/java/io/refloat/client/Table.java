@@ -75,7 +75,8 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(name, router, piece -> ReplyFuture.callBack(() -> listener.accept(piece)), caller);
+    return new Table(
+        name, router, piece -> ReplyFuture.callBack(() -> listener.accept(piece)), caller);
   }
 
   /**
@@ -125,7 +126,8 @@ public final class Table {
   /**
    * Sends many changes, each of which succeeds or fails alone. Changes to the same row take effect
    * in the order given: each waits for the one before. If that one fails, the rest of the row's are
-   * not sent, unless it was invalid and is certain to have had no effect. The batch is {@linkplain #pinned pinned}.
+   * not sent, unless it was invalid and is certain to have had no effect. The batch is {@linkplain
+   * #pinned pinned}.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
     return pinned().sendInRowOrder(changes);
@@ -177,7 +179,7 @@ public final class Table {
   }
 
   public Optional<Row> get(String row) {
-    return get(ByteString.copyFromUtf8(row), Cells.NEWEST);
+    return get(Utf8Text.bytesOf(row), Cells.NEWEST);
   }
 
   /** The row as of the latest acknowledged write; empty if it has none of the cells asked for. */
@@ -207,7 +209,8 @@ public final class Table {
   }
 
   /**
-   * Nothing is sent until the first row is asked for, or once this table's writes are abandoned. The scan is {@linkplain #pinned pinned}.
+   * Nothing is sent until the first row is asked for, or once this table's writes are abandoned.
+   * The scan is {@linkplain #pinned pinned}.
    */
   public Scanner scan(Scan scan) {
     return pinned().scanner(scan);
