@@ -55,6 +55,10 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Servers, shards and the client
 
 - [Finding another way to a peer](relay.md)
+- [A scan went on in another table of the same name](bug-work-went-on-in-a-namesake.md) (U1)
+- [Lowering a limit deleted cells with no question](bug-lowered-limit-asked-nothing.md)
+- [Files as people save them were misread](bug-files-as-people-save-them.md) (U4, U7)
+- [One blocking call in a callback stopped requests for 70 s](bug-blocking-call-in-a-callback.md) (U9)
 - [Chaos on two cores, first attempt: four causes, and no slack](starved-backlog.md)
 - [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](starved-restart.md)
 - [From a power cut to the last shard open](cold-start.md)
@@ -215,6 +219,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | fixed, but for the last second |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | in the fault model |
 | K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
+| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
+| K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
 | S20 | [Writes stop when there has been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | open |
@@ -350,6 +356,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K35 | [A failed sync was forgotten at a restart](bug-failed-sync-forgotten-at-a-restart.md) | fixed |
 | K36 | [Giving up a lost part of a log cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | fixed |
 | K37 | [A forgotten vote could elect a leader that undid a change](bug-forgotten-vote-elected-a-leader.md) | fixed |
+| K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | fixed |
 | K39 (the nodes' half) | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed |
 | K40 | [Standbys that cannot reach their storage kept new clients out](bug-starting-standbys-keep-new-clients-out.md) | fixed |
 | L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](bug-client-hung-for-good.md) | fixed |

@@ -1,12 +1,12 @@
 # A coordinator on the wrong storage misled new clients
 
-Id: K39 (the coordinator's half). Status: open.
+Id: K39 (the coordinator's half). Status: fixed.
 
 Found by: a review, by reading.
 
-It is cured unless the stray has servers of its own *and* none of the right coordinators answers. That has no cure but `--cluster-id`.
+Votes cured it unless the stray has servers of its own *and* none of the right coordinators answers. For that, [addresses and machines now name their cluster](#naming-the-cluster-by-default).
 
-## What a user sees
+## What a user saw
 
 If a coordinator *and a server* were started with another cluster's storage, as by one wrong file on their machine, and no other coordinator in a *new* client's list answers within a second, that client uses the other cluster without an error.
 So does one whose list is mostly of such coordinators. Give each coordinator the `--cluster-id` that `status` shows: it then refuses to start on any other storage.
@@ -37,11 +37,23 @@ A server's list of coordinators is a second opinion, since a server reports only
 - While half of the coordinators or more are down, and no server has reported to the active one since its process began, new clients are refused with an error that says so. No shard serves then, but `table list` used to work. `status` still does, and so does a list of that one address.
 - With two coordinators, new clients are refused while one of them waits for a storage that is not the other's.
 
-## Why the rest has no cure
+## Why plain addresses cannot tell
 
 Take a client that is given the addresses a and b. In one history a is down and b is its sound standby, which has taken over. In the other a is down and b was started on the wrong storage, with a server beside it. The client sees the same, and in the first it must be served.
 Nor can b tell: the address of its storage is all that it was given. Calls from another cluster's servers prove nothing to it either, or one stray server could stop a sound coordinator.
 A note of its cluster on b's own disk would catch a file that is changed later, but not a first start or a new machine, where b has no note in either history.
 Nor does it help if the storage remembers its coordinators: a coordinator may be replaced by one at a new address, and in the second history b looks like that.
 A client could refuse until most of its list has answered, but then one dead coordinator of two would keep every new client out, until a human came.
-Somebody must name the cluster a second time, which is what `--cluster-id` does. `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` shows it, and is expected to fail.
+Somebody must name the cluster a second time, which is what `--cluster-id` does.
+
+## Naming the cluster by default
+
+That argument was taken to mean that there is no cure. It shows only that somebody must name the cluster, and the client can.
+
+- An address is `ID@HOST:PORT,...` (`ClusterAddress`), and `cluster up` and `machine up` print it so. An option of its own was tried first, but nobody would set it, while an address is copied whole.
+- A machine notes the first cluster that its nodes find, in the file `cluster-id`. The nodes write it, since `machine up` returns before a new cluster has an id.
+- `--cluster-id` used to wait for the storage before the node listened. As a default, that would have ended "machines start in any order". A node now waits 3 s, and then starts with its network bound to the id, so that another cluster's catalog refuses it. On HDFS it still waits.
+
+What remains is the argument above: a client with plain addresses, or a machine at its very first start, trusts what it finds.
+
+Tests: `StrangersTest`, `MachineCommandsTest.aMachineRemembersItsClusterAndRefusesAnotherAtTheSameAddresses`, `StoreCommandsTest.theAddressThatIsPrintedNamesTheClusterAndNoOtherIdReachesIt`.
