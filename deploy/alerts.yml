@@ -1,11 +1,15 @@
 # Prometheus alerts for one cluster, whose nodes are scraped under the job "refloat".
 # docs/operations.md says what to do about each. A page means that clients are hurt, or that one
 # more failure would hurt them. A server that dies and is recovered wakes nobody.
+#
+# Only the active coordinator, or the catalog's leader, has the series about the whole cluster. A
+# gap in one would begin an alert's wait again, so each is bridged: the present value if there is
+# one, and otherwise the last. A longer gap than 45 s raises an alert of its own.
 groups:
   - name: refloat-pages
     rules:
       - alert: RefloatShardsOffline
-        expr: max(refloat_shards_offline) > 0
+        expr: (max(refloat_shards_offline) or max(last_over_time(refloat_shards_offline[45s]))) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} shards are served by nobody"}
@@ -14,6 +18,10 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No coordinator is active, so a dead server would not be recovered"}
+      - alert: RefloatCoordinatorKeepsChanging
+        expr: max(changes(refloat_coordinator_generation[15m])) > 5
+        labels: {severity: page}
+        annotations: {summary: "No coordinator stays active, so recoveries may never end"}
       - alert: RefloatNoCatalogLeader
         # Not absent(), since a cluster on HDFS has no catalog.
         expr: count(last_over_time(refloat_catalog_leader[1d])) unless on () (refloat_catalog_leader == 1)
@@ -28,17 +36,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The catalog has {{ $value }} ready members, and cannot lose another"}
       - alert: RefloatStorageFull
-        expr: max(refloat_storage_full) == 1
+        expr: (max(refloat_storage_full) or max(last_over_time(refloat_storage_full[45s]))) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Shared storage is full, and writes are refused"}
       - alert: RefloatDataLost
-        expr: max(refloat_lost_segments) > 0
+        expr: (max(refloat_lost_segments) or max(last_over_time(refloat_lost_segments[45s]))) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} files or parts of logs have no copy left; 'refloat lost list' names the tables and keys"}
       - alert: RefloatUnderReplicated
-        expr: max(refloat_under_replicated_segments) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
+        expr: (max(refloat_under_replicated_segments) or max(last_over_time(refloat_under_replicated_segments[45s]))) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
         for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} segments lack a copy, and repair is not gaining"}
@@ -65,16 +73,21 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The catalog does not keep a leader"}
       - alert: RefloatShardsQuarantined
-        expr: max(refloat_shards_quarantined) > 0
+        expr: (max(refloat_shards_quarantined) or max(last_over_time(refloat_shards_quarantined[45s]))) > 0
         labels: {severity: ticket}
         annotations: {summary: "Servers keep crashing under {{ $value }} shards"}
+      - alert: RefloatSnapshotsFailing
+        expr: sum(increase(refloat_procedure_snapshot_failures_total[10m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The coordinator's snapshots keep failing, so its restart takes ever longer"}
       - alert: RefloatOperationStuck
-        expr: max(refloat_operations_stuck) > 0
+        expr: (max(refloat_operations_stuck) or max(last_over_time(refloat_operations_stuck[45s]))) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} operations keep failing and cannot roll back"}
       - alert: RefloatUnbalanced
-        expr: min(refloat_balancer_least_share) < 0.75
+        expr: (min(refloat_balancer_least_share) or min(last_over_time(refloat_balancer_least_share[45s]))) < 0.75
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A server has only {{ $value | humanizePercentage }} of its share of shards"}

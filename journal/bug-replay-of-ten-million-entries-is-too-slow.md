@@ -8,7 +8,7 @@ Found by: the developers, with `drill coordinator-restart`.
 
 A coordinator that must replay ten million entries with no snapshot has taken from 16 s to over 70 s, depending on the processors that it gets, where the brief allows 30 s. Meanwhile nothing is recovered.
 That needs snapshots to have been off, failing or damaged for a hundred intervals in a row, since a restart from one takes a few seconds. Nothing is lost.
-Keep a standby, which has read the log already; give coordinators processors of their own; and act if one logs "A snapshot failed".
+Keep a standby, which has read the log already; give coordinators processors of their own; and act on the alert `RefloatSnapshotsFailing`.
 
 ## What is known
 

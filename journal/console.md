@@ -21,7 +21,7 @@ that call now carries its name and address. The page remembers them, tries each 
 
 The chart of offline shards has to be kept while nobody looks. A sample each second would miss a recovery of 0.3 s, so the core counts whenever a server dies, and on its
 next tick after any shard has changed. It keeps the peak of each interval, in three rings of 600 points. That history is lost in a takeover, and the page then draws what it can
-from the records of recoveries, which are durable. Writing it to the procedure log would have added records to every recovery.
+from the records of recoveries and [silences](bug-operators-were-told-that-all-was-well.md), which are durable. Writing it to the procedure log would have added records to every recovery.
 
 ## The front end
 
@@ -71,7 +71,7 @@ A browser shows its certificate, and reaches loopback, for whatever page asks. S
 | attack | defence |
 |---|---|
 | A foreign page posts a cancel | A cancel needs a header that no foreign page can send without a preflight, which is never granted. Its `Origin` must be ours, and so must `Sec-Fetch-Site` |
-| A foreign name is made to point at the coordinator (DNS rebinding) | Without TLS, `HostingContext` must be an IP address, `localhost` or the advertised name. With TLS the browser checks the name |
+| A foreign name is made to point at the coordinator (DNS rebinding) | Without TLS, `Host` must be an IP address, `localhost` or the advertised name. With TLS the browser checks the name |
 | The console is put into a frame, under something else to click | `frame-ancestors 'none'` |
 | A row key contains markup | Strings only ever become text nodes. The policy also requires Trusted Types and allows none, so `innerHTML` would throw |
 | A client claims to be a standby, to lure the page elsewhere | Only a node's certificate is believed about that, and about who cancels |

@@ -167,7 +167,9 @@ public final class Coordinator implements AutoCloseable {
       Term term, CompletableFuture<Runner<ClusterState, ClusterChange, Effect>> started) {
     term.network().bindTo(storage.clusterId());
     started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
-    var next = new CoordinatorLeader(term, settings, known::clocks, () -> leadership.set(null));
+    var next =
+        new CoordinatorLeader(
+            term, settings, known::clocks, known::all, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }
@@ -181,10 +183,7 @@ public final class Coordinator implements AutoCloseable {
           return started.thenCompose(
               it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status())));
         });
-    add(
-        routes,
-        InspectionGrpc.getGetOverviewMethod(),
-        (to, _) -> to.inspection.overview(known.all()));
+    add(routes, InspectionGrpc.getGetOverviewMethod(), (to, _) -> to.inspection.overview());
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());

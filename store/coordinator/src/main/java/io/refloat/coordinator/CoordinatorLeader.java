@@ -3,11 +3,12 @@ package io.refloat.coordinator;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
+import io.refloat.coordinator.api.CoordinatorRoster;
 import io.refloat.coordinator.api.InspectionService;
 import io.refloat.coordinator.api.MapService;
 import io.refloat.coordinator.api.MembershipService;
-import io.refloat.coordinator.api.OfflineHistory;
 import io.refloat.coordinator.api.OperationLog;
+import io.refloat.coordinator.api.OutageRecorder;
 import io.refloat.coordinator.assignment.AssignmentDriver;
 import io.refloat.coordinator.assignment.LeaseExpiries;
 import io.refloat.coordinator.assignment.SchemaSpreader;
@@ -32,6 +33,7 @@ import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.storage.ClockReading;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +48,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final Term term;
   private final Runnable onEnd;
   private final ReportedLoads loads = new ReportedLoads();
-  private final OfflineHistory offlineHistory = new OfflineHistory();
+  private final OutageRecorder outages;
+  private final CoordinatorRoster roster;
   private final Timekeeping time;
   private final LivenessMonitor vigil;
   private final AssignmentDriver assignments;
@@ -66,15 +69,19 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       Term term,
       CoordinatorSettings settings,
       Supplier<List<ClockReading>> coordinatorsClocks,
+      Supplier<List<CoordinatorStatus>> coordinators,
       Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
-    metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
+    var detector = new FailureDetector(term.timeouts(), term.nanos());
+    outages = new OutageRecorder(detector, term.timeouts());
+    roster = new CoordinatorRoster(coordinators);
+    metrics = new ClusterMetrics(term.metrics(), term.storage(), loads, detector);
     operationLog = new OperationLog(term.environment().metrics());
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     time = new Timekeeping(term, coordinatorsClocks, machine, settings.trustClocks());
-    var detector = new FailureDetector(term.timeouts(), term.nanos());
-    var evictions = new Evictions(term.environment().metrics());
+
+    var evictions = new Evictions(term.environment().metrics(), detector, term::nanos);
     var muster = new PlacementGate(detector, term.timeouts());
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions);
@@ -87,8 +94,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     deadLogs = new WalFencer(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
     checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
-    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
-    inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
+    admin = new AdminService(term.engine(), term.storage(), loads, detector, balancer, checks);
+    inspection = new InspectionService(term, admin, detector, roster, loads, outages);
     maps = new MapService(term.engine(), term.environment());
   }
 
@@ -121,7 +128,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     }
     if (!changedServers.isEmpty()) {
       // A death's shards may all be back before the next tick.
-      offlineHistory.sample(transaction);
+      outages.sample(transaction);
     }
     changedServers.clear();
     for (ClusterChange change : changes) {
@@ -163,7 +170,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private void touched(Object key) {
     if (key instanceof ShardId shard) {
       assignments.changed(shard);
-      offlineHistory.shardChanged();
+      outages.shardChanged();
     } else if (key instanceof IncarnationId server) {
       changedServers.add(server);
     }
@@ -174,7 +181,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     // timer would overtake the signs of life that wait for a busy core, and find servers silent.
     transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
     metrics.update(transaction);
-    offlineHistory.sample(transaction);
+    outages.sample(transaction);
+    roster.tick(transaction);
     time.tick(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);

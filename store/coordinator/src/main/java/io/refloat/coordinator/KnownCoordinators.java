@@ -22,7 +22,11 @@ import java.util.SequencedMap;
  * any thread.
  */
 final class KnownCoordinators {
-  private static final int MOST_KEPT = 16;
+  /** With this one, as many as the cluster's history keeps. */
+  private static final int MOST_KEPT = 15;
+
+  /** Each is recorded in the procedure log. */
+  private static final int MOST_IDENTITY_BYTES = 1_024;
 
   private final Environment environment;
   private final Duration silence;
@@ -58,6 +62,12 @@ final class KnownCoordinators {
   void askedBy(LocateRequest request) {
     if (request.hasStandby()
         && AccessControl.caller().map(it -> it.role() == AccessRole.NODE).orElse(true)) {
+      if (request.getStandby().getSerializedSize() > MOST_IDENTITY_BYTES) {
+        throw new IllegalArgumentException(
+            "a coordinator's name, rack and address have at most "
+                + MOST_IDENTITY_BYTES
+                + " bytes");
+      }
       if (request.getWallMicros() != 0) {
         Address.parse(request.getStandby().getAddress()); // here it fails only the request
       }

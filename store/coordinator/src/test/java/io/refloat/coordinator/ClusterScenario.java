@@ -112,6 +112,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
             new Term(next, outside, outside, storage, settings.timeouts()),
             settings,
             List::of,
+            List::of,
             () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);

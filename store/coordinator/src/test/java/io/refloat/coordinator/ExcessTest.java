@@ -106,7 +106,7 @@ class ExcessTest {
         new MembershipService(
             term.engine(),
             detector,
-            new Evictions(Metrics.NONE),
+            new Evictions(Metrics.NONE, detector, () -> 0),
             new ReportedLoads(),
             new Timekeeping(term, List::of, "", false));
 

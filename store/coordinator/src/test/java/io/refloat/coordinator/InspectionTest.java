@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.admin.Steps;
 import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.protocol.inspection.FindShardsReply;
@@ -19,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the console is told. */
 class InspectionTest {
@@ -92,6 +96,103 @@ class InspectionTest {
   }
 
   @Test
+  void whileEveryServerIsFrozenNoShardIsSaidToServeAndTheOutageIsRemembered() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          cluster.servers.forEach(server -> server.node.pause());
+          cluster.sleep(Duration.ofSeconds(2));
+          for (int look = 0; look < 330; look++) {
+            ClusterStatus status = cluster.status();
+            assertThat(status.getOfflineShards() + status.getUnconfirmedShards()).isEqualTo(24);
+            cluster.sleep(Duration.ofMillis(100));
+          }
+          cluster.await("all are found silent", () -> cluster.status().getOfflineShards() == 24);
+          assertThat(cluster.status().getServersList()).allMatch(ServerStatus::getSilent);
+          assertThat(findAll(cluster, FindShardsRequest.newBuilder().setOnlyOffline(true)))
+              .hasSize(24);
+          assertThat(cluster.status().getGeneration()).isGreaterThan(generation);
+
+          cluster.servers.forEach(server -> server.node.resume());
+          cluster.sleep(Duration.ofSeconds(5));
+          replaceActive(cluster);
+
+          assertThat(cluster.status().getOfflineShards()).isZero();
+          assertThat(overview(cluster).getSilencesList()).hasSize(1);
+          var silence = overview(cluster).getSilences(0);
+          assertThat(silence.getShards()).isEqualTo(24);
+          assertThat(silence.getEndMicros() - silence.getStartMicros())
+              .isBetween(35_000_000L, 45_000_000L);
+        });
+  }
+
+  @Test
+  void aTakeoverKeepsHowLongADetectionTook() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          cluster.silence(cluster.servers.getFirst().node);
+          cluster.awaitRecovered(1);
+          RecoveryProgress before = overview(cluster).getProgress(0);
+
+          replaceActive(cluster);
+
+          assertThat(overview(cluster).getProgress(0)).isEqualTo(before);
+          assertThat(before.getStartKnown()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aDeathWhileEveryCoordinatorWasPausedHasNoKnownStart(int coordinators, boolean killed) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          cluster.servers.getLast().node.kill();
+          cluster.awaitRecovered(1);
+          cluster.coordinators.forEach(it -> it.node().pause());
+          cluster.sleep(Duration.ofSeconds(1));
+          if (killed) {
+            cluster.servers.getFirst().node.kill();
+          } else {
+            cluster.servers.getFirst().node.pause();
+          }
+          cluster.sleep(Duration.ofSeconds(25));
+          cluster.coordinators.forEach(it -> it.node().resume());
+          cluster.awaitRecovered(2);
+
+          assertThat(overview(cluster).getProgressList())
+              .map(RecoveryProgress::getStartKnown)
+              .containsExactly(true, false);
+        });
+  }
+
+  @Test
+  void aDeadStandbyIsStillMissedAfterTheOtherCoordinatorHasRestarted() {
+    SimulatedCluster.run(
+        1,
+        2,
+        2,
+        cluster -> {
+          cluster.coordinators.getLast().node().kill();
+          cluster.sleep(Duration.ofSeconds(15)); // so that it is read from a snapshot
+
+          replaceActive(cluster);
+
+          assertThat(overview(cluster).getCoordinatorsList())
+              .map(it -> it.getIdentity().getName() + " " + it.getAnswering())
+              .containsExactly("c0 true", "c1 false");
+        });
+  }
+
+  @Test
   void aSearchGoesOnThroughPagesAndTablesAndMissesNothing() {
     SimulatedCluster.run(
         1,
@@ -140,6 +241,11 @@ class InspectionTest {
               .map(Operation::getId)
               .containsExactly(split, hold);
         });
+  }
+
+  private static void replaceActive(SimulatedCluster cluster) throws Exception {
+    cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+    cluster.sleep(Duration.ofSeconds(3));
   }
 
   private static Overview overview(SimulatedCluster cluster) {

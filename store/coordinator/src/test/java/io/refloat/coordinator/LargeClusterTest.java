@@ -165,6 +165,7 @@ class LargeClusterTest {
         new Term(engine, outside, servers, storage, settings.timeouts()),
         settings,
         List::of,
+        List::of,
         () -> {});
   }
 

@@ -116,7 +116,7 @@ class QuarantineTest {
    * below, with five servers and four deaths. So one of the two tests must fail.
    */
   @Test
-  @KnownBug(id = "K27", failsWith = "cannot call, most of the servers")
+  @KnownBug(id = "K27", failsWith = "but was: 24")
   void evenAmongSixServersACulpritSparesTheLast() {
     SimulatedCluster.run(
         1,

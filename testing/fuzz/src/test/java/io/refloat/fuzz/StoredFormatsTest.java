@@ -20,8 +20,8 @@ class StoredFormatsTest {
     "FRAMES,             3, cdf6962c",
     "CATALOG_COMMAND,    3, 06968ae3",
     "CATALOG_SNAPSHOT,   3, 5d6183e5",
-    "PROCEDURE_LOG,      3, 608184f6",
-    "PROCEDURE_SNAPSHOT, 3, 905043fc",
+    "PROCEDURE_LOG,      3, 69901d99",
+    "PROCEDURE_SNAPSHOT, 3, 49738500",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -13,7 +13,7 @@ export function offlineChart(cluster, chosenSpan) {
   const series = overview.offline.find(it => it.span_seconds === Number(chosenSpan)) ?? fitting(cluster);
   const from = now - series.span_seconds * SECOND;
   const known = visible(series.points, from);
-  const earlier = visible(fromRecoveries(cluster), from);
+  const earlier = visible(fromRecords(cluster), from);
   const peak = Math.max(0, ...[...known, ...earlier].map(point => point.peak));
   const since = clock((earlier[0] ?? known[0])?.micros ?? from);
   const label = `${peak > 0 ? `At most ${count(peak, 'shard')}` : 'None'} offline since ${since}.`;
@@ -47,22 +47,19 @@ function plot({known, earlier, from, now, takeover, top}) {
 }
 
 /** The shortest span that shows the latest incident, since that is what the operator came for. */
-function fitting({overview, incidents, now}) {
-  const age = now - (incidents[0]?.start ?? now);
+function fitting({overview, incidents, silences, now}) {
+  const age = now - (Math.max(incidents[0]?.start ?? 0, silences.at(-1)?.start ?? 0) || now);
   return overview.offline.find(it => it.span_seconds * SECOND > age) ?? overview.offline[0];
 }
 
-/** A takeover loses the history, but not the records of recoveries. */
-function fromRecoveries({recoveries, overview}) {
-  const times = recoveries
-    .flatMap(it => [it.detected_micros, it.end])
-    .filter(at => at < overview.active_since_micros);
+/** A takeover loses the history, but not the records of recoveries and silences. */
+function fromRecords({recoveries, silences, overview}) {
+  const outages = [...recoveries.map(it => ({...it, start: it.detected_micros})), ...silences];
+  const times = outages.flatMap(it => [it.start, it.end]).filter(at => at < overview.active_since_micros);
   return times
     .sort((a, b) => a - b)
     .map(micros => {
-      const offline = sum(recoveries, it =>
-        it.detected_micros <= micros && micros < it.end ? it.shards : 0,
-      );
+      const offline = sum(outages, it => (it.start <= micros && micros < it.end ? it.shards : 0));
       return {micros, peak: offline, last: offline};
     });
 }

@@ -14,6 +14,7 @@ const LEVELS = {
   drained: 'idle',
   retired: 'idle',
   dead: 'bad',
+  silent: 'bad',
 };
 
 /** There is no `catalog` on HDFS, or while its leader does not answer. */
@@ -43,7 +44,15 @@ export function describeCluster(overview, storage) {
     racks: racks(nodes),
     recoveries,
     incidents: incidents(recoveries),
+    silences: overview.silences.map(it => ({...it, start: it.start_micros, end: it.end_micros || now})),
   };
+}
+
+/** The silences that have ended with no server declared dead. The latest comes first. */
+export function pauses({silences, recoveries}) {
+  const endedInDeath = ({start, end}) =>
+    recoveries.some(it => start <= it.detected_micros && it.detected_micros <= end);
+  return silences.filter(it => it.end_micros > 0 && !endedInDeath(it)).reverse();
 }
 
 function servers(overview, recoveries) {
@@ -51,7 +60,8 @@ function servers(overview, recoveries) {
   const deaths = new Map(recoveries.map(recovery => [recovery.incarnation, recovery]));
   return overview.status.servers.map(server => {
     const drain = server.drained && server.state === 'live' && (server.shards > 0 ? 'draining' : 'drained');
-    const state = suspects.has(server.name) ? 'suspect' : drain || server.state;
+    const trouble = (server.silent && 'silent') || (suspects.has(server.name) && 'suspect');
+    const state = trouble || drain || server.state;
     return {
       ...server,
       role: 'server',

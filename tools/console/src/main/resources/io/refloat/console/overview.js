@@ -24,9 +24,10 @@ function figures({status, nodes, catalog}) {
   const withRole = role => nodes.filter(node => node.role === role && node.state !== 'retired');
   const up = all => all.filter(node => node.level !== 'bad');
   const servers = withRole('server');
+  const serving = status.shards - status.offline_shards - status.unconfirmed_shards;
   return h(
     'section.figures',
-    share('Shards serving', status.shards - status.offline_shards, status.shards, href('shards')),
+    share('Shards serving', serving, status.shards, href('shards')),
     share('Servers', up(servers).length, servers.length),
     catalog && share('File nodes', up(withRole('file node')).length, withRole('file node').length),
     catalog &&

@@ -2,7 +2,8 @@
 
 import {h} from './dom.js';
 import {ago, bytes, clock, count, duration, number, some, sum} from './format.js';
-import {badge, empty, link, panel} from './widgets.js';
+import {pauses} from './model.js';
+import {badge, empty, link, panel, table} from './widgets.js';
 
 const ROWS_ON_OVERVIEW = 5;
 const PHASES = [
@@ -10,6 +11,7 @@ const PHASES = [
   ['fence', 'Fence its log'],
   ['reopen', 'Replay and reopen'],
 ];
+const START_UNKNOWN = 'It may have failed earlier, while no coordinator was watching';
 const NONE_YET = 'No server has died yet. Each death will appear here as a timeline.';
 
 export function latestRecovery({incidents}) {
@@ -20,7 +22,16 @@ export function latestRecovery({incidents}) {
     : panel(title, null, empty(NONE_YET));
 }
 
-export function recoveriesPage({incidents, now}) {
+export function recoveriesPage(cluster) {
+  const rows = pauses(cluster).map(it => [clock(it.start), duration(it.end - it.start), number(it.shards)]);
+  return [
+    incidentPanels(cluster),
+    rows.length > 0 &&
+      panel('Servers that fell silent and came back', null, table(['From', 'For#', 'Shards#'], rows)),
+  ];
+}
+
+function incidentPanels({incidents, now}) {
   if (incidents.length === 0) return panel('Recoveries', null, empty(NONE_YET));
   return incidents.map(incident => {
     const {recoveries, start} = incident;
@@ -86,6 +97,7 @@ function row(recovery, origin, span, detailed) {
           'good',
           shards > 0 ? `${number(shards)} back in ${duration(end - detected_micros)}` : 'had no shards',
         ),
+    !recovery.start_known && h('span.warning.facts', START_UNKNOWN),
     detailed && h('span.detail.facts', [...phases.map(told), log].filter(Boolean).join(' · ')),
   );
 }

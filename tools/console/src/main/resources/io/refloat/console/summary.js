@@ -1,11 +1,13 @@
 // The top of the overview: one sentence, and then what died, what is coming back, and what is blocked.
 
 import {h} from './dom.js';
-import {ago, bytes, count, duration, number, some, sum} from './format.js';
+import {SECOND, ago, bytes, count, duration, number, some, sum} from './format.js';
 import {live} from './live.js';
+import {pauses} from './model.js';
 import {link, mark, meter, sentence} from './widgets.js';
 
 const MOST_ITEMS = 4;
+const PAUSE_SHOWN_FOR = 3600 * SECOND;
 
 /** The worst thing that is true, as [level, words]. */
 export function verdict(cluster) {
@@ -17,11 +19,12 @@ export function verdict(cluster) {
   const but = status.offline_shards === 0 ? `${serving}, but` : `${offline}, and`;
   const suspects = nodes.filter(node => node.state === 'suspect');
   if (lost > 0) return ['bad', `Storage has lost ${count(lost, 'file')}: see “refloat lost list”`];
-  if (status.offline_shards > 0 && recoveries.some(it => it.running))
+  if (status.offline_shards > 0 && (recoveries.some(it => it.running) || status.servers.some(it => it.silent)))
     return ['bad', loss ? `${offline}: ${loss}` : offline];
   if (unreadable > 0) return ['bad', `${count(unreadable, 'file has', 'files have')} no copy on a live node`];
   if (status.storage_full) return ['bad', 'Storage is full, so writes are refused'];
   if (catalogError) return ['bad', 'The catalog has no leader that answers'];
+  if (status.unconfirmed_shards > 0) return unconfirmed(cluster);
   if (suspects.length > 0)
     return ['warning', `${count(suspects.length, 'server is', 'servers are')} not responding well`];
   if (loss) return ['warning', `${but} ${loss}`];
@@ -33,13 +36,20 @@ export function verdict(cluster) {
   return ['good', status.shards > 0 ? serving : 'The cluster is up, and has no tables yet'];
 }
 
+/** A takeover ends no outage: what was silent before it counts as silent until it has been heard. */
+function unconfirmed({status, silences}) {
+  const level = silences.some(it => it.end_micros === 0) ? 'bad' : 'busy';
+  return [level, `A new coordinator has yet to hear from the servers of ${count(status.unconfirmed_shards, 'shard')}`];
+}
+
 /** Nothing says in which rack a member of the catalog stands, so a lost rack is taken to explain it. */
 function lossIn({nodes, racks, catalog}) {
   const servers = nodes.filter(node => node.role === 'server');
   const lost = racks.filter(rack => rack.lost).map(rack => rack.name);
   const others = sum(racks, rack => (rack.lost ? 0 : rack.down.length));
   const down = others + silentMembers(catalog).length;
-  if (servers.length > 0 && servers.every(server => server.level === 'bad')) return 'no server is alive';
+  if (servers.length > 0 && servers.every(server => server.level === 'bad'))
+    return servers.some(server => server.silent) ? 'no server answers' : 'no server is alive';
   if (lost.length === 0) return down > 0 && `${count(down, 'node is', 'nodes are')} down`;
   const racksLost = `${some(lost)} ${lost.length > 1 ? 'are' : 'is'} lost`;
   return others > 0 ? `${racksLost}, and ${count(others, 'other node')} too` : racksLost;
@@ -105,6 +115,8 @@ function down({racks, nodes, catalog, catalogError, status, now}) {
     ...[...Map.groupBy(ailing, node => node.state)].map(([state, alike]) =>
       item('warning', `${count(alike.length, alike[0].role)}: ${state}`, some(alike.map(node => node.name))),
     ),
+    !nodes.some(node => node.state === 'standby') &&
+      item('warning', 'No standby coordinator', 'If the active one stops, no dead server is recovered.'),
     status.storage_detail &&
       item(status.storage_full ? 'bad' : 'warning', 'Disks are full', status.storage_detail),
   ].filter(Boolean);
@@ -119,7 +131,7 @@ function downInRack({name, down, lost}, now) {
   return item(
     'bad',
     `${name}: ${lost ? roles.join(', ') : some(down.map(node => node.name))}`,
-    death && `${sentence(death.cause).slice(0, -1)}, ${ago(death.start, now)}`,
+    death && `${sentence(death.cause).slice(0, -1)}, ${ago(death.start, now)}${death.start_known ? '' : ' or earlier'}`,
   );
 }
 
@@ -130,6 +142,7 @@ function comingBack(cluster) {
     nodes.filter(node => node.level === 'busy'),
     node => node.state,
   );
+  const [pause] = pauses(cluster);
   const moves = status.automations.find(it => it.automation === 'balance')?.pending;
   return [
     running.length > 0 && recovering(incidents[0].recoveries, running, cluster),
@@ -138,6 +151,7 @@ function comingBack(cluster) {
       nodes.some(node => node.death) &&
       incidents.length > 0 &&
       recovered(incidents[0], now),
+    pause && now - pause.end < PAUSE_SHOWN_FOR && answeredAgain(pause, now),
     catalog?.under_replicated > 0 && repairing(catalog),
     ...[...changing].map(([state, alike]) =>
       item('busy', `${count(alike.length, alike[0].role)} ${state}`, some(alike.map(node => node.name))),
@@ -194,6 +208,14 @@ function recovered({recoveries, end}, now) {
       )} came back`,
     ),
     `In ${duration(end - detected)} from detection, ${ago(end, now)}`,
+  );
+}
+
+function answeredAgain({shards, start, end}, now) {
+  return item(
+    'good',
+    link('recoveries', {}, `The servers of ${count(shards, 'shard')} answer again`),
+    `After ${duration(end - start)} of silence, ${ago(end, now)}`,
   );
 }
 

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.Refusal;
@@ -64,6 +65,7 @@ public final class AdminService {
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final SharedStorage storage;
   private final ReportedLoads loads;
+  private final FailureDetector detector;
 
   private final Balancer balancer;
   private final CheckService checks;
@@ -72,10 +74,12 @@ public final class AdminService {
       Engine<ClusterState, ClusterChange, Effect> engine,
       SharedStorage storage,
       ReportedLoads loads,
+      FailureDetector detector,
       Balancer balancer,
       CheckService checks) {
     this.checks = checks;
     this.loads = loads;
+    this.detector = detector;
     this.balancer = balancer;
     this.storage = storage;
     this.engine = engine;
@@ -204,7 +208,7 @@ public final class AdminService {
   }
 
   public CompletableFuture<ListTablesReply> listTables() {
-    return listings.make(view -> StatusViews.tables(view.state()));
+    return listings.make(view -> StatusViews.tables(view.state(), detector));
   }
 
   public CompletableFuture<ListShardSizesReply> listShardSizes(ListShardSizesRequest request) {
@@ -226,7 +230,7 @@ public final class AdminService {
   }
 
   ClusterStatus status(View<ClusterState> view) {
-    return StatusViews.status(view, engine.generation(), storage, loads).toBuilder()
+    return StatusViews.status(view, engine.generation(), storage, loads, detector).toBuilder()
         .addAllAutomations(balancer.status(view.state()))
         .setTimeInDoubt(view.state().time().inDoubt())
         .build();

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.TermMetrics;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.procedure.View;
@@ -22,11 +23,14 @@ public final class ClusterMetrics {
   private final TermMetrics metrics;
   private final SharedStorage storage;
   private final ReportedLoads loads;
+  private final FailureDetector detector;
   private Duration nextReading = Duration.ZERO;
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile int stuck;
 
-  public ClusterMetrics(TermMetrics metrics, SharedStorage storage, ReportedLoads loads) {
+  public ClusterMetrics(
+      TermMetrics metrics, SharedStorage storage, ReportedLoads loads, FailureDetector detector) {
+    this.detector = detector;
     this.loads = loads;
     this.storage = storage;
     this.metrics = metrics;
@@ -36,8 +40,11 @@ public final class ClusterMetrics {
   public void update(View<ClusterState> view) {
     if (view.clock().compareTo(nextReading) >= 0) {
       boolean first = nextReading.isZero();
+      if (first && Availability.of(view.state(), detector).unconfirmedShards() > 0) {
+        return; // a hopeful zero after each takeover would begin an alert's wait again
+      }
       nextReading = view.clock().plus(READ_EVERY);
-      status = StatusViews.status(view, 0, storage, loads);
+      status = StatusViews.status(view, 0, storage, loads, detector);
       stuck = view.stuck();
       if (first) {
         register();

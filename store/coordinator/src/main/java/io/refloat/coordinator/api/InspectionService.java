@@ -1,19 +1,18 @@
 package io.refloat.coordinator.api;
 
+import com.google.common.collect.Maps;
 import io.refloat.coordinator.core.Term;
-import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.procedure.View;
-import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.protocol.inspection.FindShardsReply;
 import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.Overview;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What the web console shows, beyond what {@link AdminService} tells every operator. */
@@ -21,31 +20,32 @@ public final class InspectionService {
   private final Listings listings;
   private final AdminService admin;
   private final FailureDetector detector;
-  private final Evictions evictions;
+  private final CoordinatorRoster coordinators;
   private final ReportedLoads loads;
-  private final OfflineHistory history;
+  private final OutageRecorder outages;
 
   public InspectionService(
       Term term,
       AdminService admin,
       FailureDetector detector,
-      Evictions evictions,
+      CoordinatorRoster coordinators,
       ReportedLoads loads,
-      OfflineHistory history) {
+      OutageRecorder outages) {
     this.admin = admin;
     listings = new Listings(term.engine());
     this.detector = detector;
-    this.evictions = evictions;
+    this.coordinators = coordinators;
     this.loads = loads;
-    this.history = history;
+    this.outages = outages;
   }
 
-  public CompletableFuture<Overview> overview(List<CoordinatorStatus> coordinators) {
-    return listings.make(view -> overview(view).addAllCoordinators(coordinators).build());
+  public CompletableFuture<Overview> overview() {
+    return listings.make(view -> overview(view).addAllCoordinators(coordinators.all(view)).build());
   }
 
   public CompletableFuture<FindShardsReply> findShards(FindShardsRequest request) {
-    return listings.make(view -> new ShardSearch(view.state(), loads, request).run());
+    return listings.make(
+        view -> new ShardSearch(Availability.of(view.state(), detector), loads, request).run());
   }
 
   /** It looks at each server, and at no shards but those of the recoveries that are running. */
@@ -61,14 +61,19 @@ public final class InspectionService {
         overview.addSuspectServers(server.name());
       }
     }
+    var detections =
+        Maps.uniqueIndex(state.history().detections(), ClusterHistory.Detection::server);
     for (RecoveryState recovery : state.servers().recoveries()) {
-      overview
-          .addProgressBuilder()
-          .setShardsMissing(RecoverServer.shardsMissing(state, recovery))
-          .setDetectionMicros(evictions.detectionTimeOf(recovery.incarnation()).toNanos() / 1_000);
+      var progress =
+          overview
+              .addProgressBuilder()
+              .setShardsMissing(RecoverServer.shardsMissing(state, recovery));
+      ClusterHistory.Detection detection = detections.get(recovery.incarnation());
+      if (detection != null) {
+        progress.setDetectionMicros(detection.micros()).setStartKnown(detection.startKnown());
+      }
     }
-    history.sample(view);
-    history.addTo(overview);
+    outages.addTo(overview, state);
     return overview;
   }
 }

@@ -1,8 +1,5 @@
 package io.refloat.coordinator.api;
 
-import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.TableState;
-import io.refloat.procedure.View;
 import io.refloat.protocol.inspection.OfflineSeries;
 import io.refloat.protocol.inspection.Overview;
 import java.util.ArrayDeque;
@@ -14,31 +11,14 @@ import java.util.List;
  * because an operator comes after the event; but a quiet cluster adds nothing to it. It belongs to
  * the core's thread.
  */
-public final class OfflineHistory {
+final class OfflineHistory {
   /** Of each span: about one for each pixel or two of a chart. */
   static final int INTERVALS = 600;
 
   private final List<Series> spans =
       List.of(new Series(120), new Series(1_800), new Series(86_400));
-  private boolean stale = true;
   private int offline = -1;
   private long sinceMicros;
-
-  public void shardChanged() {
-    stale = true;
-  }
-
-  /** Counts again if any shard has changed, at a cost that grows only with the tables. */
-  public void sample(View<ClusterState> view) {
-    if (stale) {
-      stale = false;
-      int count = 0;
-      for (TableState table : view.state().tables()) {
-        count += table.stage() == TableState.Stage.SERVING ? table.offlineShards() : 0;
-      }
-      record(view.wallMicros(), count);
-    }
-  }
 
   void record(long micros, int count) {
     if (offline < 0) {

@@ -28,13 +28,15 @@ final class ShardSearch {
   private final FindShardsReply.Builder reply = FindShardsReply.newBuilder();
   private final ClusterState state;
   private final ReportedLoads loads;
+  private final Availability availability;
   private final FindShardsRequest request;
   private final IncarnationId server;
   private final int limit;
   private int examined;
 
-  ShardSearch(ClusterState state, ReportedLoads loads, FindShardsRequest request) {
-    this.state = state;
+  ShardSearch(Availability availability, ReportedLoads loads, FindShardsRequest request) {
+    this.availability = availability;
+    this.state = availability.state();
     this.loads = loads;
     this.request = request;
     server =
@@ -62,7 +64,7 @@ final class ShardSearch {
 
   private void search(TableState table, RowKey from) {
     if (table.stage() != TableState.Stage.SERVING
-        || (request.getOnlyOffline() && table.offlineShards() == 0)
+        || (request.getOnlyOffline() && availability.offlineShardsOf(table) == 0)
         || (!request.getServer().isEmpty() && table.shardsOn(server) == 0)) {
       return;
     }
@@ -81,7 +83,9 @@ final class ShardSearch {
   }
 
   private boolean matches(ShardState shard) {
-    return (!request.getOnlyOffline() || shard.phase() != Phase.OPEN)
+    return (!request.getOnlyOffline()
+            || shard.phase() != Phase.OPEN
+            || availability.isOnSilentServer(shard))
         && (request.getServer().isEmpty()
             || (shard.phase() != Phase.CLOSED && shard.server().equals(server)));
   }
@@ -92,6 +96,7 @@ final class ShardSearch {
         .setRange(StateWire.range(shard.range()))
         .setState(ShardLocation.State.valueOf(shard.phase().name()))
         .setServer(shard.phase() == Phase.CLOSED ? "" : state.servers().get(shard.server()).name())
+        .setServerSilent(availability.isOnSilentServer(shard))
         .setQuarantined(shard.isQuarantined())
         .setSize(StatusViews.size(state, shard, loads))
         .build();

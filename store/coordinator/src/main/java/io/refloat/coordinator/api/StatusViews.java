@@ -3,6 +3,7 @@ package io.refloat.coordinator.api;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FileTotals;
@@ -20,6 +21,7 @@ import io.refloat.protocol.admin.ListShardSizesReply;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.QuarantinedShard;
+import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.admin.ShardSize;
 import io.refloat.storage.SharedStorage;
@@ -37,13 +39,14 @@ final class StatusViews {
 
   private StatusViews() {}
 
-  static ListTablesReply tables(ClusterState state) {
+  static ListTablesReply tables(ClusterState state, FailureDetector detector) {
+    var availability = Availability.of(state, detector);
     var reply = ListTablesReply.newBuilder();
     for (TableState table : state.tables()) {
       if (table.stage() == TableState.Stage.SERVING) {
         reply
             .addTablesBuilder()
-            .setOfflineShards(table.offlineShards())
+            .setOfflineShards(availability.offlineShardsOf(table))
             .setSchema(StateWire.schema(table.schema()))
             .setShards(table.shards().size())
             .setStoredBytes(table.files().bytes());
@@ -76,9 +79,14 @@ final class StatusViews {
   }
 
   static ClusterStatus status(
-      View<ClusterState> view, long generation, SharedStorage storage, ReportedLoads loads) {
+      View<ClusterState> view,
+      long generation,
+      SharedStorage storage,
+      ReportedLoads loads,
+      FailureDetector detector) {
     StorageSpace space = storage.space();
     ClusterState state = view.state();
+    var availability = Availability.of(state, detector);
     List<TableState> serving =
         state.tables().stream().filter(table -> table.stage() == TableState.Stage.SERVING).toList();
     var status =
@@ -88,28 +96,34 @@ final class StatusViews {
             .setStorageDetail(space.detail())
             .setGeneration(generation)
             .setShards(serving.stream().mapToInt(table -> table.shards().size()).sum())
-            .setOfflineShards(serving.stream().mapToInt(TableState::offlineShards).sum())
+            .setOfflineShards(availability.offlineShards())
+            .setUnconfirmedShards(availability.unconfirmedShards())
             .setQuarantinedShards(state.quarantined().size())
             .setRunningOperations(view.running())
             .setQueuedOperations(view.queued());
-    state.servers().latest().forEach(server -> status.addServers(server(state, server, loads)));
+    state
+        .servers()
+        .latest()
+        .forEach(server -> status.addServers(server(availability, server, loads)));
     addSizes(status, serving);
     state.quarantined().stream()
         .limit(MOST_QUARANTINED_LISTED)
         .forEach(id -> status.addQuarantined(quarantined(state, state.shard(id))));
-    for (RecoveryState recovery : state.servers().recoveries()) {
-      status
-          .addRecoveriesBuilder()
-          .setServer(recovery.server())
-          .setIncarnation(recovery.incarnation().value())
-          .setCause(recovery.cause())
-          .setShards(recovery.orphans().size())
-          .setLogBytes(recovery.logBytes())
-          .setDetectedMicros(recovery.times().detected())
-          .setFencedMicros(recovery.times().fenced())
-          .setOpenedMicros(recovery.times().opened());
-    }
+    state.servers().recoveries().forEach(it -> status.addRecoveries(recovery(it)));
     return status.build();
+  }
+
+  private static Recovery recovery(RecoveryState recovery) {
+    return Recovery.newBuilder()
+        .setServer(recovery.server())
+        .setIncarnation(recovery.incarnation().value())
+        .setCause(recovery.cause())
+        .setShards(recovery.orphans().size())
+        .setLogBytes(recovery.logBytes())
+        .setDetectedMicros(recovery.times().detected())
+        .setFencedMicros(recovery.times().fenced())
+        .setOpenedMicros(recovery.times().opened())
+        .build();
   }
 
   private static void addSizes(ClusterStatus.Builder status, List<TableState> tables) {
@@ -163,7 +177,9 @@ final class StatusViews {
         .build();
   }
 
-  private static ServerStatus server(ClusterState state, ServerState server, ReportedLoads loads) {
+  private static ServerStatus server(
+      Availability availability, ServerState server, ReportedLoads loads) {
+    ClusterState state = availability.state();
     return ServerStatus.newBuilder()
         .setName(server.name())
         .setRack(server.rack())
@@ -172,6 +188,7 @@ final class StatusViews {
         .setShards(state.shardsOn(server.incarnation()).size())
         .setUnflushedBytes(loads.unflushedBytesOf(server.incarnation()))
         .setRequestsPerSecond(loads.rateOf(server.incarnation()))
+        .setSilent(availability.silent().contains(server.incarnation()))
         .setDrained(state.directives().isDrained(server.name()))
         .setState(
             switch (server.stage()) {

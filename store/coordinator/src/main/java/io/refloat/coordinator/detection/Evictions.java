@@ -3,14 +3,14 @@ package io.refloat.coordinator.detection;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.environment.Metrics;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +19,13 @@ import org.slf4j.LoggerFactory;
 public final class Evictions {
   private static final Logger log = LoggerFactory.getLogger(Evictions.class);
 
-  /** More than the recoveries that the state remembers, unless very many are running. */
-  private static final int DETECTION_TIMES_KEPT = 1_000;
-
   private final Metrics metrics;
-  private final SequencedMap<IncarnationId, Duration> detectionTimes = new LinkedHashMap<>();
+  private final FailureDetector detector;
+  private final LongSupplier nanos;
 
-  public Evictions(Metrics metrics) {
+  public Evictions(Metrics metrics, FailureDetector detector, LongSupplier nanos) {
+    this.detector = detector;
+    this.nanos = nanos;
     this.metrics = metrics;
     Stream.of(DeathCause.values()).forEach(this::counterOf);
   }
@@ -36,34 +36,32 @@ public final class Evictions {
       IncarnationId server,
       DeathCause cause,
       String evidence) {
-    if (!transaction.state().servers().isLiving(server)) {
-      return;
-    }
-    ServerState dead = transaction.state().servers().get(server);
-    RecoverServer.declareDead(transaction, server, cause.text, cause.provesCrash());
-    // Not before it is durable: a deposed coordinator's verdicts come to nothing.
-    transaction.send(
-        new Effect.Start(
-            () -> {
-              log.warn("Recovering {}: {} ({})", dead, cause.text, evidence);
-              counterOf(cause).increment();
-            }));
-  }
-
-  /** For how long a server that was evicted in this term had shown its symptom, or else zero. */
-  public Duration detectionTimeOf(IncarnationId server) {
-    return detectionTimes.getOrDefault(server, Duration.ZERO);
+    evict(transaction, server, new FailureDetector.Diagnosis(cause, Duration.ZERO, evidence));
   }
 
   void evict(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       FailureDetector.Diagnosis why) {
-    detectionTimes.putIfAbsent(server, why.lasted());
-    if (detectionTimes.size() > DETECTION_TIMES_KEPT) {
-      detectionTimes.pollFirstEntry();
+    if (!transaction.state().servers().isLiving(server)) {
+      return;
     }
-    evict(transaction, server, why.cause(), why.evidence());
+    ServerState dead = transaction.state().servers().get(server);
+    DeathCause cause = why.cause();
+    var detection =
+        new ClusterHistory.Detection(
+            server,
+            why.lasted().toNanos() / 1_000,
+            detector.wasSeenAlive(server, nanos.getAsLong()));
+    RecoverServer.declareDead(transaction, server, cause.text, cause.provesCrash());
+    transaction.change(new ClusterChange.HistoryRecorded(ClusterHistory.of(detection)));
+    // Not before it is durable: a deposed coordinator's verdicts come to nothing.
+    transaction.send(
+        new Effect.Start(
+            () -> {
+              log.warn("Recovering {}: {} ({})", dead, cause.text, why.evidence());
+              counterOf(cause).increment();
+            }));
   }
 
   private Metrics.Counter counterOf(DeathCause cause) {

@@ -11,6 +11,7 @@ import static io.refloat.coordinator.detection.EvictionRule.Quorum.COORDINATOR;
 import static io.refloat.coordinator.detection.EvictionRule.Quorum.HALF;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.refloat.coordinator.detection.EvictionRule.Quorum;
 import io.refloat.coordinator.detection.EvictionRule.Spread;
 import io.refloat.coordinator.state.IncarnationId;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +61,10 @@ public final class FailureDetector {
   private long lastTickNanos;
   private long clock;
   private long ownUsualDelay;
+
+  /** When the term began, or the coordinator last woke from a pause. */
+  private long watchingSince;
+
   private double slowdown = 1;
 
   /** What a tick has found: who is dead, and whether another coordinator would do better. */
@@ -190,6 +196,36 @@ public final class FailureDetector {
     return health == null || health.isJoining() || health.isLate(clock) || isAiling(health);
   }
 
+  /** The live servers whose signs of life are overdue. */
+  public Set<IncarnationId> silentServers() {
+    return liveServersThat(it -> it.isLate(clock));
+  }
+
+  /** The live servers that have not been heard from in this term, and are not overdue yet. */
+  public Set<IncarnationId> unconfirmedServers() {
+    return liveServersThat(it -> !it.isHeard(clock) && !it.isLate(clock));
+  }
+
+  private Set<IncarnationId> liveServersThat(Predicate<ServerHealth> condition) {
+    return Set.copyOf(
+        Maps.filterValues(servers, it -> !it.isJoining() && condition.test(it)).keySet());
+  }
+
+  /**
+   * Whether it has been seen alive since the coordinator last began to watch. What arrives just
+   * after a pause may have been sent long before.
+   */
+  boolean wasSeenAlive(IncarnationId server, long nowNanos) {
+    ServerHealth health = servers.get(server);
+    return health != null
+        && !hasPaused(nowNanos)
+        && health.onset(SILENT) > watchingSince + timeouts.heartbeat().toNanos();
+  }
+
+  private boolean hasPaused(long nowNanos) {
+    return isLate(Duration.ofNanos(nowNanos - lastTickNanos));
+  }
+
   public int liveServers() {
     return spreadOf(SILENT).servers();
   }
@@ -222,6 +258,9 @@ public final class FailureDetector {
   /** Moves the clock on, given how long storage has kept the coordinator itself waiting. */
   Verdict tick(long nowNanos, Duration ownLogStalled, Duration ownCatalogUnanswered) {
     clock += Math.min(nowNanos - lastTickNanos, MOST_TICKS_AT_ONCE * TICK.toNanos());
+    if (hasPaused(nowNanos)) {
+      watchingSince = clock;
+    }
     lastTickNanos = nowNanos;
     survey(ownLogStalled, ownCatalogUnanswered);
     long ownWait = Math.min(ownLogStalled.toNanos(), timeouts.late().toNanos());

@@ -29,6 +29,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.GarbageDeleted(var paths) ->
                 out.number(2).list(paths, StateEncoder::text);
             case ClusterChange.TimeRecorded(var time) -> out.number(3).time(time);
+            case ClusterChange.HistoryRecorded(var news) ->
+                out.number(140).bytes(HistoryCodec.encode(news));
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
             case ClusterChange.OfShards ofShards -> write(ofShards, out);
@@ -97,6 +99,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
               in.list(StateDecoder::span),
               in.flag(),
               in.list(StateDecoder::number));
+      case 140 -> new ClusterChange.HistoryRecorded(HistoryCodec.decode(in.bytes()));
       default -> throw StateDecoder.unknown("change", tag);
     };
   }

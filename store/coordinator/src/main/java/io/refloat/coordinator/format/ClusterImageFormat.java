@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.CheckpointRef;
+import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.Drain;
@@ -31,13 +32,13 @@ import java.util.stream.Collectors;
 final class ClusterImageFormat {
   private static final int VERSION = 11;
 
-  /** The version before. Its tables have no granularity. */
+  /** The version before. It has no history, and its tables have no granularity. */
   private static final int WITHOUT_GRANULARITY = 10;
 
   /** The one before that. It has no files that are given up. */
   private static final int WITHOUT_GIVEN_UP = 9;
 
-  /** The one before that. Its dead logs have no holes. */
+  /** The oldest that is read. Its dead logs have no holes. */
   private static final int WITHOUT_HOLES = 8;
 
   private static final List<Phase> PHASES =
@@ -62,6 +63,7 @@ final class ClusterImageFormat {
         .time(image.time())
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
+        .bytes(HistoryCodec.encode(image.history()))
         .list(image.tables(), ClusterImageFormat::writeTable)
         .list(image.shardsByKey(), ClusterImageFormat::writeShard)
         .list(
@@ -85,6 +87,7 @@ final class ClusterImageFormat {
         in.time(),
         in.list(ClusterImageFormat::readServer),
         in.list(ClusterImageFormat::readRecovery),
+        version > WITHOUT_GRANULARITY ? HistoryCodec.decode(in.bytes()) : ClusterHistory.NONE,
         in.list(_ -> readTable(in, version)),
         in.list(_ -> readShard(in, version)),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()

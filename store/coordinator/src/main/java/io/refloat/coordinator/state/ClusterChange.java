@@ -141,6 +141,9 @@ public sealed interface ClusterChange {
 
   record GarbageDeleted(List<String> paths) implements ClusterChange {}
 
+  /** Adds to what operators are told of the past. */
+  record HistoryRecorded(ClusterHistory news) implements ClusterChange {}
+
   record TimeRecorded(TimeRecord time) implements ClusterChange {}
 
   /** The steps of an assignment that need no further data. */

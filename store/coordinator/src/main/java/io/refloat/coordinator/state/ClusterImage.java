@@ -18,6 +18,7 @@ public record ClusterImage(
     TimeRecord time,
     List<ServerState> servers,
     List<RecoveryState> recoveries,
+    ClusterHistory history,
     List<TableState.Head> tables,
     List<ShardState> shards,
     Map<String, Integer> sharedFiles,

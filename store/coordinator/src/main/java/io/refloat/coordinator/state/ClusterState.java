@@ -36,6 +36,7 @@ public final class ClusterState {
 
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
+  private ClusterHistory history = ClusterHistory.NONE;
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -48,6 +49,7 @@ public final class ClusterState {
 
   /** The state that {@code image} was taken of. */
   public ClusterState(ClusterImage image) {
+    history = image.history();
     lastTable = image.counters().table();
     lastShard = image.counters().shard();
     lastEpoch = image.counters().epoch();
@@ -91,6 +93,7 @@ public final class ClusterState {
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
+      case ClusterChange.HistoryRecorded(var news) -> history = history.with(news);
       case ClusterChange.GarbageFound found -> found.paths().forEach(files::condemn);
       case ClusterChange.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
     }
@@ -108,6 +111,7 @@ public final class ClusterState {
         time,
         servers.all(),
         servers.recoveries(),
+        history,
         tables().stream().map(TableState::head).toList(),
         new ArrayList<>(shards.values()),
         new HashMap<>(files.shared()),
@@ -123,6 +127,10 @@ public final class ClusterState {
 
   public TimeRecord time() {
     return time;
+  }
+
+  public ClusterHistory history() {
+    return history;
   }
 
   public ServerRegistry servers() {

@@ -32,6 +32,7 @@ public final class TableState {
   private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
   private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
   private final Map<IncarnationId, Integer> shardsByServer = new HashMap<>();
+  private final Map<IncarnationId, Integer> openByServer = new HashMap<>();
   private final FileTotals files = new FileTotals();
   private final int firstShards;
   private TableDescriptor schema;
@@ -130,6 +131,16 @@ public final class TableState {
     return shardsByServer.getOrDefault(server, 0);
   }
 
+  /** How many of its shards are open on any of those servers. */
+  public int openShardsOn(Set<IncarnationId> servers) {
+    int open = 0;
+    for (IncarnationId server :
+        servers.size() < openByServer.size() ? servers : openByServer.keySet()) {
+      open += servers.contains(server) ? openByServer.getOrDefault(server, 0) : 0;
+    }
+    return open;
+  }
+
   Head head() {
     return new Head(schema, spreadVersion, stage, mapVersion, firstShards);
   }
@@ -184,7 +195,10 @@ public final class TableState {
   }
 
   private void count(ShardState shard, int change) {
-    openShards += shard.phase() == Phase.OPEN ? change : 0;
+    if (shard.phase() == Phase.OPEN) {
+      openShards += change;
+      openByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);
+    }
     shardsAtRest += shard.isAtRest() ? change : 0;
     if (shard.phase() != Phase.CLOSED) {
       shardsByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);

@@ -133,6 +133,7 @@ class ClusterStateTest {
             image.time(),
             image.servers(),
             image.recoveries(),
+            ClusterHistory.NONE,
             image.tables(),
             shards,
             image.sharedFiles(),

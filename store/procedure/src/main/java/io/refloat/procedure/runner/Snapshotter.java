@@ -1,5 +1,6 @@
 package io.refloat.procedure.runner;
 
+import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.procedure.core.Batch;
 import io.refloat.procedure.log.LogReplayer;
@@ -30,6 +31,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private final long generation;
   private final LogWriter ownLog;
   private final Signal due;
+  private final Metrics.Counter failures;
   private final AtomicLong backlog = new AtomicLong();
   private final Thread thread;
   private volatile long dueAt;
@@ -43,6 +45,13 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     this.ownLog = claim.log();
     this.dueAt = context.settings().snapshotEvery();
     this.due = new Signal(context.environment());
+    this.failures =
+        context
+            .environment()
+            .metrics()
+            .counter(
+                "refloat_procedure_snapshot_failures_total",
+                "Snapshots of the coordinator's state that failed, so that its log went on growing.");
     this.thread = context.environment().startDedicated("procedure-snapshots", this::run);
   }
 
@@ -101,6 +110,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
       return true;
     } catch (RuntimeException e) {
       if (!closed) {
+        failures.increment();
         log.warn("A snapshot failed, so the procedure log goes on growing for now", e);
       }
       return closed;

@@ -169,6 +169,10 @@ public final class StatusCommand extends Subcommand {
         .anyMatch(it -> it.getName().equals(node.name()) && it.getDiskDead())) {
       return NodeStates.DEAD_DISK;
     }
+    if (view.servers().stream()
+        .anyMatch(it -> it.getSilent() && it.getName().equals(node.name()))) {
+      return "unreachable";
+    }
     Optional<Boolean> joined =
         switch (node.role()) {
           case CATALOG, FILE_NODE -> catalog.map(leader -> leader.hears(node));
@@ -245,7 +249,8 @@ public final class StatusCommand extends Subcommand {
   }
 
   private static NodeStatus remoteServer(ServerStatus server) {
-    String state = server.getState().name().toLowerCase(Locale.ROOT);
+    String state =
+        server.getSilent() ? "unreachable" : server.getState().name().toLowerCase(Locale.ROOT);
     String role = Role.SERVER.label();
     return new NodeStatus(
         server.getName(), role, server.getRack(), state, server.getAddress(), null, null, null);
@@ -286,7 +291,7 @@ public final class StatusCommand extends Subcommand {
             .toList(),
         new Shards(
             status.map(ClusterStatus::getShards).orElse(null),
-            status.map(ClusterStatus::getOfflineShards).orElse(null),
+            status.map(it -> it.getOfflineShards() + it.getUnconfirmedShards()).orElse(null),
             status.map(ClusterStatus::getQuarantinedShards).orElse(null),
             status.stream()
                 .flatMap(it -> it.getQuarantinedList().stream())
@@ -306,8 +311,19 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
-        CatalogLayout.weakness(racksOfCatalog(all)).stream().toList(),
+        Stream.of(CatalogLayout.weakness(racksOfCatalog(all)), lackOfStandby(all))
+            .flatMap(Optional::stream)
+            .toList(),
         view.console().orElse(null));
+  }
+
+  private static Optional<String> lackOfStandby(List<NodeStatus> nodes) {
+    List<NodeStatus> coordinators =
+        nodes.stream().filter(it -> it.role().equals(Role.COORDINATOR.label())).toList();
+    long live = coordinators.stream().filter(it -> it.state().equals("live")).count();
+    return live == 1 && coordinators.size() > 1
+        ? Optional.of("No standby coordinator answers, so nothing would take over")
+        : Optional.empty();
   }
 
   /** A remote member does not tell its rack, but another node on its machine may. */

@@ -1,0 +1,78 @@
+package io.refloat.coordinator.state;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * What operators are told of the past, and a takeover must not forget. No decision depends on it.
+ * Each list is bounded, and goes from the oldest entry to the newest.
+ */
+public record ClusterHistory(
+    List<Detection> detections, List<Silence> silences, List<SeenCoordinator> coordinators) {
+  public static final ClusterHistory NONE = new ClusterHistory(List.of(), List.of(), List.of());
+
+  /** More than the recoveries that the state remembers, unless very many are running. */
+  private static final int DETECTIONS_KEPT = 1_000;
+
+  private static final int SILENCES_KEPT = 100;
+  private static final int COORDINATORS_KEPT = 16;
+
+  /**
+   * For how long a server had shown its symptom when it was declared dead.
+   *
+   * @param startKnown otherwise it may have failed earlier, while no coordinator watched
+   */
+  public record Detection(IncarnationId server, long micros, boolean startKnown) {}
+
+  /**
+   * A time, by the wall clock, in which open shards were on servers that did not answer.
+   *
+   * @param endMicros 0 while it lasts
+   * @param shards the most at once
+   */
+  public record Silence(long startMicros, long endMicros, int shards) {}
+
+  /** A coordinator that ran at the time {@code seen} of the engine's clock. */
+  public record SeenCoordinator(String name, String rack, String address, Duration seen) {}
+
+  public ClusterHistory {
+    detections = List.copyOf(detections);
+    silences = List.copyOf(silences);
+    coordinators = List.copyOf(coordinators);
+  }
+
+  public static ClusterHistory of(Detection detection) {
+    return new ClusterHistory(List.of(detection), List.of(), List.of());
+  }
+
+  public static ClusterHistory of(Silence silence) {
+    return new ClusterHistory(List.of(), List.of(silence), List.of());
+  }
+
+  public static ClusterHistory of(SeenCoordinator coordinator) {
+    return new ClusterHistory(List.of(), List.of(), List.of(coordinator));
+  }
+
+  public Optional<Silence> ongoingSilence() {
+    return silences.reversed().stream().findFirst().filter(it -> it.endMicros == 0);
+  }
+
+  /** Each entry of {@code news} replaces any of the same server, start or name. */
+  ClusterHistory with(ClusterHistory news) {
+    return new ClusterHistory(
+        merge(detections, news.detections, Detection::server, DETECTIONS_KEPT),
+        merge(silences, news.silences, Silence::startMicros, SILENCES_KEPT),
+        merge(coordinators, news.coordinators, SeenCoordinator::name, COORDINATORS_KEPT));
+  }
+
+  private static <T, K> List<T> merge(List<T> old, List<T> news, Function<T, K> key, int kept) {
+    List<K> replaced = news.stream().map(key).toList();
+    var all = new ArrayList<>(old);
+    all.removeIf(it -> replaced.contains(key.apply(it)));
+    all.addAll(news);
+    return all.subList(Math.max(all.size() - kept, 0), all.size());
+  }
+}
