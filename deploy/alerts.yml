@@ -91,6 +91,11 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A server has only {{ $value | humanizePercentage }} of its share of shards"}
+      - alert: RefloatAutomationPaused
+        expr: (max(refloat_automation_paused) or max(last_over_time(refloat_automation_paused[45s]))) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "No shard has been balanced, split or merged for half an hour"}
       - alert: RefloatClockSkew
         expr: abs(refloat_clock_skew_seconds) > 5
         for: 15m

@@ -210,6 +210,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | W1, W2, W3, A6 | [Operators were told that all was well](bug-operators-were-told-that-all-was-well.md) | fixed |
+| V1, V3 | [Slow syncs switched off the balancer, and a busy shard was not split](bug-slow-syncs-switched-off-the-balancer.md) | fixed |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
 | A5 | [A pause of the catalog unseated its leader](bug-pause-unseated-the-catalogs-leader.md) | fixed |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](bug-starved-catalog-commits-nothing.md) | open |

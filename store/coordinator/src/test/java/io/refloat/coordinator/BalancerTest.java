@@ -37,6 +37,27 @@ class BalancerTest {
   }
 
   @Test
+  void slowSyncsPutItOffForAMinuteAndThatIsShown() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(70));
+          loseAndBringBack(cluster, 0, 1);
+
+          cluster.sleep(Duration.ofSeconds(50));
+          assertThat(cluster.unasked()).isEmpty();
+          var shown = cluster.status().getAutomationsList();
+
+          cluster.await("all have their share", () -> cluster.shardCounts().equals(EVEN));
+          assertThat(shown).allMatch(it -> it.getWaitsFor().equals("a backlog"));
+          assertThat(cluster.status().getAutomationsList())
+              .allMatch(it -> it.getWaitsFor().isEmpty());
+        });
+  }
+
+  @Test
   void switchingItOffOutlastsARestart() {
     SimulatedCluster.run(
         1,

@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.file.FileSample;
+import io.refloat.shard.file.ReadScope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,24 @@ import java.util.TreeMap;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Midpoint(long bytes, byte[] row) {
+  /**
+   * Among all files together, by their sizes. Each file has at least one, and each costs a read.
+   */
+  private static final int SAMPLES = 32;
+
+  /** Its multiples spread evenly over the range from 0 to 1, however many are taken. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
+  /**
+   * Samples one file of a shard that has {@code allBytes}. Each is sampled at other places, by its
+   * {@code index}, since many files over the same keys would otherwise all give the same few rows.
+   */
+  static FileSample sample(FileSample.Extent file, int index, long allBytes, ReadScope scope) {
+    long bytes = file.bytes();
+    int steps = bytes <= 0 ? 0 : (int) Math.ceilDiv(SAMPLES * bytes, Math.max(allBytes, bytes));
+    return FileSample.of(file, steps, (0.5 + index * GOLDEN_RATIO) % 1, scope);
+  }
+
   static Midpoint of(List<FileSample> files) {
     var weights = new TreeMap<byte[], Double>(Arrays::compareUnsigned);
     for (FileSample file : files) {

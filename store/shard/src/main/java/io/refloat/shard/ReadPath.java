@@ -144,10 +144,10 @@ final class ReadPath {
     }
   }
 
-  Midpoint midpoint(Function<SortedFile, FileSample> sample) {
+  Midpoint midpoint(Function<List<SortedFile>, List<FileSample>> sample) {
     Stored held = holdOnly(ReadView::files);
     try {
-      return Midpoint.of(held.files().stream().map(sample).toList());
+      return Midpoint.of(sample.apply(held.files()));
     } finally {
       held.readers().leave();
     }

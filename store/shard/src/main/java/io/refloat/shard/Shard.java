@@ -29,10 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -195,7 +197,21 @@ public final class Shard {
 
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
-    return contents.midpoint(file -> unhurried(scope -> FileSample.of(file, scope)));
+    return contents.midpoint(this::sample);
+  }
+
+  /** Many files at once: a busy shard has dozens, and then its reads are slowest too. */
+  private List<FileSample> sample(List<SortedFile> files) {
+    List<FileSample.Extent> extents = inParallel(files, FileSample.Extent::of);
+    long bytes = extents.stream().mapToLong(FileSample.Extent::bytes).sum();
+    return inParallel(
+        IntStream.range(0, extents.size()).boxed().toList(),
+        (i, scope) -> Midpoint.sample(extents.get(i), i, bytes, scope));
+  }
+
+  private <T, R> List<R> inParallel(List<T> items, BiFunction<T, ReadScope, R> read) {
+    Function<T, R> one = item -> unhurried(scope -> read.apply(item, scope));
+    return Prefetcher.of(context.environment(), items, one).all();
   }
 
   /** Its part of {@code hot}, for whoever opens it next. Touches no storage. */

@@ -74,8 +74,9 @@ function upkeep({status, catalog}) {
   );
 }
 
-function automation({automation: name, off_by_operator, off_by_configuration, pending}) {
+function automation({automation: name, off_by_operator, off_by_configuration, pending, waits_for}) {
   const why = (off_by_configuration && 'by configuration') || (off_by_operator && 'by an operator');
+  if (waits_for && !why) return figure(AUTOMATIONS[name] ?? name, 'Waits', `for ${waits_for}`);
   return figure(
     AUTOMATIONS[name] ?? name,
     why ? 'Off' : 'On',

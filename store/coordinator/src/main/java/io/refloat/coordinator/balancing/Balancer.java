@@ -36,7 +36,7 @@ public final class Balancer {
   private final BalancerSettings settings;
   private final ReportedLoads loads;
   private final ServerEligibility fitness;
-  private final BooleanSupplier clusterIsBehind;
+  private final AutomationPause pause;
   private final ServerCooldown probation = new ServerCooldown();
   private final RecentMoves recentMoves = new RecentMoves();
   private final ProposalQueue queue;
@@ -51,7 +51,7 @@ public final class Balancer {
   private long roundNanos;
   private long drainedNanos;
   private long notRecoveringNanos;
-  private boolean wasHeldBack;
+
   private List<Drain> drains = List.of();
 
   /** The servers among which the moves in the queue were planned. */
@@ -68,7 +68,7 @@ public final class Balancer {
       ReportedLoads loads,
       ServerEligibility fitness,
       BooleanSupplier clusterIsBehind) {
-    this.clusterIsBehind = clusterIsBehind;
+    pause = new AutomationPause(term, clusterIsBehind);
     this.term = term;
     this.settings = settings;
     this.loads = loads;
@@ -106,9 +106,7 @@ public final class Balancer {
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
     boolean recovering = isRecovering(state);
-    // With most servers behind there is nowhere better for a shard. An operator's drain goes on.
-    boolean isHeldBack = recovering || clusterIsBehind.getAsBoolean();
-    wasHeldBack |= isHeldBack;
+    boolean isHeldBack = pause.update(recovering); // an operator's drain goes on
     enabled =
         Sets.complementOf(
             Sets.union(settings.switchedOff(), state.directives().switchedOff()), Automation.class);
@@ -157,6 +155,7 @@ public final class Balancer {
                     .setAutomation(io.refloat.protocol.admin.Automation.valueOf(it.name()))
                     .setOffByOperator(state.directives().switchedOff().contains(it))
                     .setOffByConfiguration(settings.switchedOff().contains(it))
+                    .setWaitsFor(pause.reason())
                     .setPending(queue.pending(ProposalReason.of(it)))
                     .build())
         .toList();
@@ -194,8 +193,7 @@ public final class Balancer {
     probation.nextRound(state.servers().latest());
     recentMoves.nextRound();
     leastShare = leastShareIn(state);
-    boolean isCalm = !wasHeldBack && !term.storage().space().isFull();
-    wasHeldBack = false;
+    boolean isCalm = pause.endRound();
     List<ServerState> servers =
         state.servers().latest().stream()
             .filter(it -> probation.isOver(it) && fitness.isFit(state, it.incarnation()))
@@ -261,8 +259,15 @@ public final class Balancer {
           request.build(),
           term.timeouts().giveUp(),
           (_, answer) -> {
-            if (answer instanceof CallResult.Replied(ChooseSplitKeyReply reply)) {
-              splits.answered(question, reply).ifPresent(queue::add);
+            switch (answer) {
+              case CallResult.Replied(ChooseSplitKeyReply reply) ->
+                  splits.answered(question, reply).ifPresent(queue::add);
+              case CallResult.Failed(Throwable cause) ->
+                  log.warn(
+                      "{} did not say where to split {}: {}",
+                      owner,
+                      question.shard().id(),
+                      cause.toString());
             }
           });
     }

@@ -15,16 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param bytes roughly the size of that part
  */
 public record FileSample(long bytes, List<byte[]> rows) {
-  private static final int STEPS = 32;
+  /** The part of a file that a shard refers to, between two offsets. */
+  public record Extent(SortedFile file, long from, long to) {
+    /** Reads only indexes. */
+    public static Extent of(SortedFile file, ReadScope scope) {
+      KeyRange range = file.ref().range();
+      return new Extent(
+          file,
+          range.start().length == 0 ? 0 : offsetOf(range.start(), file, scope),
+          range.end().length == 0 ? file.topIndex().offset() : offsetOf(range.end(), file, scope));
+    }
 
-  public static FileSample of(SortedFile file, ReadScope scope) {
-    KeyRange range = file.ref().range();
-    long from = range.start().length == 0 ? 0 : offsetOf(range.start(), file, scope);
-    long to =
-        range.end().length == 0 ? file.topIndex().offset() : offsetOf(range.end(), file, scope);
+    public long bytes() {
+      return to - from;
+    }
+  }
+
+  /** Takes a row from each of so many equal steps, at the fraction {@code phase} of the step. */
+  public static FileSample of(Extent extent, int steps, double phase, ReadScope scope) {
+    SortedFile file = extent.file();
     var rows = new ArrayList<byte[]>();
-    for (int step = 0; step < STEPS && from < to; step++) {
-      long offset = from + (to - from) * (2 * step + 1) / (2 * STEPS);
+    for (int step = 0; step < steps; step++) {
+      long offset = extent.from() + (long) (extent.bytes() * (step + phase) / steps);
       StoredCell entry = findBlock(index -> firstEndingAfter(offset, index), file, scope);
       // The key of an entry need not be a row's.
       StoredCell cell =
@@ -34,7 +46,7 @@ public record FileSample(long bytes, List<byte[]> rows) {
       }
       scope.dropBlocks();
     }
-    return new FileSample(to - from, rows);
+    return new FileSample(extent.bytes(), rows);
   }
 
   /** Of the block in which the row would begin, or else of the end of the cells. */

@@ -1,0 +1,75 @@
+package io.refloat.coordinator.balancing;
+
+import io.refloat.coordinator.core.Term;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides when balancing, splitting and merging wait, and says why. It belongs to the core's
+ * thread.
+ */
+final class AutomationPause {
+  private final Term term;
+  private final BooleanSupplier clusterIsBehind;
+
+  /** Since the last recovery, or the last round in which the cluster was never behind. */
+  private long behindSinceNanos;
+
+  private boolean wasBehind;
+  private boolean wasPaused;
+  private volatile String reason = "";
+
+  AutomationPause(Term term, BooleanSupplier clusterIsBehind) {
+    this.term = term;
+    this.clusterIsBehind = clusterIsBehind;
+    behindSinceNanos = term.nanos();
+    term.metrics()
+        .gauge(
+            "refloat_automation_paused",
+            "1 while balancing, splitting and merging wait for a recovery, a backlog or disk space.",
+            () -> reason.isEmpty() ? 0 : 1);
+  }
+
+  /**
+   * Returns whether they must wait just now. With most servers behind there is nowhere better for a
+   * shard. But no backlog outlasts its requests' timeouts: a cluster that stays behind is just
+   * slow.
+   */
+  boolean update(boolean recovering) {
+    boolean behind = clusterIsBehind.getAsBoolean();
+    wasBehind |= behind;
+    if (recovering) {
+      behindSinceNanos = term.nanos();
+      return pause("a recovery");
+    }
+    long longestBacklog = term.timeouts().lastResort().toNanos() * 2;
+    return behind && term.nanos() - behindSinceNanos < longestBacklog && pause("a backlog");
+  }
+
+  /** Returns whether the whole round was calm. */
+  boolean endRound() {
+    if (term.storage().space().isFull()) {
+      pause("disk space");
+    }
+    if (!wasBehind) {
+      behindSinceNanos = term.nanos();
+    }
+    boolean wasCalm = !wasPaused;
+    if (wasCalm) {
+      reason = "";
+    }
+    wasBehind = false;
+    wasPaused = false;
+    return wasCalm;
+  }
+
+  /** What they wait for, or an empty string. */
+  String reason() {
+    return reason;
+  }
+
+  private boolean pause(String awaited) {
+    reason = awaited;
+    wasPaused = true;
+    return true;
+  }
+}
