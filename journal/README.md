@@ -189,7 +189,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C63 | [Frequent takeovers put off a step of the cluster's time](bug-takeovers-put-off-a-step.md) | open |
 | C70 | [Most servers are evicted for a trouble that they share](bug-most-servers-are-evicted-for-one-pause.md) | open |
 | C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | open |
-| C73 | [A server whose link loses only large packets keeps its shards](bug-link-that-loses-large-packets.md) | open |
+| C73 | [A server whose link lost only large packets kept its shards](bug-link-that-loses-large-packets.md) | fixed |
 | C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | open |
 | C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | fixed |

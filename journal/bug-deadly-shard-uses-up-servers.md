@@ -6,7 +6,7 @@ Found by: the independent hunt at `0c425d1a`, by reading; its growth by an indep
 
 ## What a user sees
 
-If some other bug makes a shard crash whichever server has it, and nothing restarts crashed servers, it takes one server after another: all but the last, or in a cluster of six or fewer perhaps all (eight, if it crashes them only after it has opened; and with two, each crash interrupts the other shards too).
+If some other bug makes a shard crash whichever server has it, and nothing restarts crashed servers, it takes one server after another: up to 13, or all but the last, or in a cluster of six or fewer perhaps all (eight, if it crashes them only after it has opened; and with two, each crash interrupts the other shards too).
 A harmless shard whose last five heirs crashed while they opened it looks the same, and stays offline for as long as only one server is left. No write is lost: run servers under a supervisor, have at least three,
 and drop the table or start a server with a larger heap if `refloat status` lists a quarantined shard. We know of no such shard today.
 
@@ -14,6 +14,10 @@ and drop the table or start a server with a larger heap if `refloat status` list
 
 A shard that kills its servers after it has opened used to be given the last live server too. Now [the last server is spared](bug-quarantine-kept-harmless-shards-offline.md) after eight crashes in a row,
 or after five for one that kills them while they open it. Under a supervisor, and with three servers or more, either kind soon kills only servers that have nothing else.
+
+In a large cluster it used to take all but one: 599 of 600. Now a suspect is not tried while 13 servers have crashed under it in a row and as many are still down. Starting any of them gives it one more try.
+`inALargeClusterACulpritTakesABoundedNumberOfServers` shows that. We wanted five or so. But `aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime` demands a try after twelve crashes by chance,
+so 13 is the least that loosens no test. Fewer needs the harmless try that is described below.
 
 ## Why no rule of the coordinator can cure the rest
 

@@ -1,23 +1,31 @@
-# A server whose link loses only large packets keeps its shards
+# A server whose link lost only large packets kept its shards
 
-Id: C73. Status: open.
+Id: C73. Status: fixed.
 
 Found by: a tester of the core, with real processes and a link that lost packets of over 1,500 bytes.
 
-## What a user sees
+## What a user saw
 
-If one machine's link loses large packets and passes small ones, as with a wrong MTU on a switch port, writes of 4 KB to its shards end as unknown for as long as that lasts (86 s, until the tester mended it). Small writes go on, and `status` shows the server as live.
-Nothing is lost. Mend the link, or stop that machine's servers.
+With a wrong MTU on one machine's link, writes of 4 KB to its shards ended as unknown for as long as that lasted. Small writes went on, and `status` showed the server as live.
 
 ## The cause
 
-Heartbeats, the coordinator's calls and an idle log's appends are all small. The large requests never reach the server, so it shows no symptom, and the client's new connections stall as the old one did.
+Heartbeats, the coordinator's calls and an idle log's appends are all small. The large requests never reached the server, so it showed no symptom.
 
-## Why it is open
+## The cure
 
-No fix was tried. A cure is a probe with a payload of some kilobytes in the coordinator's call to each server. But to a *coordinator* behind such a link every server would then look broken.
-That needs a symptom of its own, with a quorum, and trials on real links.
+Every 2 s the coordinator's call to each server carries 10,000 bytes, which is more than a jumbo frame, and the server sends them back. After a failure the next call is small.
+Three times in a row of "the padded call was lost, and then a small one answered" are a symptom, under the same rule as the others: it keeps new shards away at once, and evicts after 10 s if half of the servers are free of it.
+The server joins again, and is given no shards until a padded call passes.
 
-## The test
+| option | why, or why not |
+|---|---|
+| Pad every call | 30 MB/s through the coordinator at 600 servers, and a bad link could not be told from a firewall |
+| Pad heartbeats | The coordinator's small calls would still be answered, and large packets *to* the server would go untested |
+| **Pad one call in five** | Chosen. By arithmetic it is 3 MB/s each way at 600 servers |
 
-`LargePacketsTest.aLargeWriteIsAnsweredWithinAMinute`, expected to fail. It loses only a client's large calls, so a cure must first make it lose those of nodes too. `smallWritesGoOn` is its control.
+If the coordinator's own link is the bad one, every server shows the symptom and none is blamed. That coordinator does not give way for it. A path that is bad only between a client and a server is not seen.
+
+## The tests
+
+`LargePacketsTest`, and two cases in `FailureDetectionTest`. They run in the simulation, where a lost call holds up no other. The cure has not been tried on a real link, where the small call must first find a new connection.

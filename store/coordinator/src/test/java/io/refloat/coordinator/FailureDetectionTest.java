@@ -226,6 +226,60 @@ class FailureDetectionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nobodyIsEvictedWhenMostServersPauseForTwelveSeconds(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          List<SimulatedServer> paused = cluster.servers.subList(0, 3);
+          paused.forEach(server -> server.node.pause());
+          cluster.sleep(Duration.ofSeconds(12));
+          paused.forEach(server -> server.node.resume());
+          cluster.sleep(A_WHILE);
+
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void aServerWhoseLinkLosesLargePacketsHasNoShardsUntilThatIsMended() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer server = cluster.servers.getFirst();
+          cluster.simulation.links().setMtu(server.name, 9_000);
+
+          assertThat(cluster.awaitRecovered(1)).isLessThan(A_WHILE);
+          cluster.sleep(Duration.ofMinutes(2));
+          assertThat(cluster.recoveries())
+              .map(Recovery::getCause)
+              .containsExactly("its link loses large packets");
+          assertThat(server.standIn().shardsServed()).isZero();
+
+          cluster.simulation.links().setMtu(server.name, Integer.MAX_VALUE);
+          cluster.await("it has shards again", () -> server.standIn().shardsServed() > 0);
+        });
+  }
+
+  @Test
+  void nobodyIsEvictedBecauseTheCoordinatorsLinkLosesLargePackets() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.simulation.links().setMtu("c0", 1_500);
+          cluster.sleep(Duration.ofMinutes(1));
+
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
   /** Hazard 34: such a server can report neither a stalled log nor a flush. */
   @Test
   void aServerThatAnswersButNeverHeartbeatsIsEvicted() {

@@ -183,6 +183,33 @@ class QuarantineTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inALargeClusterACulpritTakesABoundedNumberOfServers(boolean opens) {
+    SimulatedCluster.run(
+        1,
+        1,
+        20,
+        cluster -> {
+          long id = opens ? cluster.shardAt("m").getShardId() : poison(cluster);
+          var victims = new ArrayList<Integer>();
+          for (int seconds = 0; seconds < 180; seconds++) {
+            cluster.sleep(Duration.ofSeconds(1));
+            if (isOwned(cluster, id)) {
+              victims.add(cluster.servers.indexOf(cluster.ownerOf("m")));
+              cluster.servers.get(victims.getLast()).node.kill();
+            }
+          }
+
+          assertThat(victims).hasSize(13);
+          assertThat(cluster.status().getOfflineShards()).isOne();
+          assertThat(cluster.status().getQuarantinedShards()).isOne();
+          cluster.world.stalling = _ -> false;
+          cluster.restartServer(victims.getFirst());
+          assertThat(cluster.awaitRecovered(13)).isLessThan(Duration.ofSeconds(2));
+        });
+  }
+
   @Test
   void takeoversDoNotBeginASuspectsWaitAgain() {
     SimulatedCluster.run(

@@ -111,6 +111,7 @@ final class HostingService {
         over ->
             AttendReply.newBuilder()
                 .setResigned(over)
+                .setPadding(request.getPadding())
                 .setInternalError(incarnations.hasEndedByBug(number))
                 .build());
   }

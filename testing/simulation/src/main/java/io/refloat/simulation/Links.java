@@ -1,5 +1,6 @@
 package io.refloat.simulation;
 
+import com.google.protobuf.MessageLite;
 import io.refloat.protocol.Address;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ public final class Links {
   private final Set<Link> ignored = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
   private final Map<String, Duration> delays = new HashMap<>();
+  private final Map<String, Integer> mtus = new HashMap<>();
   private Weather weather = Weather.CALM;
 
   final Map<Address, SimulatedNetwork.Port> ports = new HashMap<>();
@@ -60,6 +62,20 @@ public final class Links {
   /** All that enters or leaves a host takes this much longer. Only another call undoes it. */
   public void delay(String host, Duration delay) {
     delays.put(host, delay);
+  }
+
+  /** Silently loses each larger call to or from a host. Only another call undoes it. */
+  public void setMtu(String host, int bytes) {
+    mtus.put(host, bytes);
+  }
+
+  boolean fits(String from, String to, Object request) {
+    return mtus.isEmpty()
+        || !(request instanceof MessageLite message)
+        || message.getSerializedSize()
+            <= Math.min(
+                mtus.getOrDefault(from, Integer.MAX_VALUE),
+                mtus.getOrDefault(to, Integer.MAX_VALUE));
   }
 
   public Duration delayOf(String host) {

@@ -54,6 +54,9 @@ final class SimulatedNetwork implements Network {
             timeout,
             () -> reply.completeExceptionally(Status.DEADLINE_EXCEEDED.asRuntimeException()));
     reply.whenComplete((_, _) -> deadline.cancel());
+    if (!links.fits(node.host(), to.host(), request)) {
+      return reply;
+    }
     Port port = links.ports.get(to);
     if (port != null && port.handlerOf(method) != null) {
       UnaryOverStream.call(stream(to, method), request, reply);

@@ -56,6 +56,12 @@ final class Quarantine {
   /** Fewer will do if they came while it was opened, and no other shard has been through them. */
   private static final int CRASHES_OF_A_CULPRIT = ShardState.DEATHS_FOR_QUARANTINE + 2;
 
+  /**
+   * A suspect is not tried while this many servers that crashed under it are still down. That is a
+   * third of one of Tidewell's racks, and more crashes in a row than chance is likely to bring.
+   */
+  private static final int MOST_VICTIMS = 13;
+
   /** No suspect is kept waiting nearly as long. */
   private static final Duration LONGEST_WAIT = Duration.ofDays(100);
 
@@ -233,13 +239,23 @@ final class Quarantine {
         : now - suspect.dueNanos() >= 0 && now - lastDeathNanos >= 2 * patienceNanos;
   }
 
-  /** Whether too many servers have crashed under it, and the last has not been restarted. */
+  /** Whether the last live server must be spared it. */
   private static boolean usesUpServers(ClusterState state, Suspect suspect) {
+    boolean isCulprit =
+        !suspect.opens() && state.shard(suspect.shard()).assignment().crashes().singledOut();
+    return hasKilled(isCulprit ? CRASHES_OF_A_CULPRIT : CRASHES_TO_SPARE_THE_LAST, state, suspect);
+  }
+
+  private static boolean hasTooManyVictims(ClusterState state, Suspect suspect) {
+    return hasKilled(MOST_VICTIMS, state, suspect)
+        && state.servers().latest().stream().filter(ServerState::isDead).count() >= MOST_VICTIMS;
+  }
+
+  /** Whether so many servers have crashed under it, and the last has not been restarted. */
+  private static boolean hasKilled(int servers, ClusterState state, Suspect suspect) {
     ShardState shard = state.shard(suspect.shard());
     CrashCount crashes = shard.assignment().crashes();
-    int most =
-        !suspect.opens() && crashes.singledOut() ? CRASHES_OF_A_CULPRIT : CRASHES_TO_SPARE_THE_LAST;
-    return (suspect.opens() ? crashes.inARow() : crashes.whileOpening()) >= most
+    return (suspect.opens() ? crashes.inARow() : crashes.whileOpening()) >= servers
         && state.servers().latest().stream()
             .anyMatch(server -> server.isDead() && server.incarnation().equals(shard.server()));
   }
@@ -293,7 +309,8 @@ final class Quarantine {
   private boolean tryNextGroup(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       ServerState host,
-      Predicate<Suspect> ready) {
+      Predicate<Suspect> due) {
+    Predicate<Suspect> ready = due.and(suspect -> !hasTooManyVictims(transaction.state(), suspect));
     Optional<Integer> fewest = inTurn.stream().filter(ready).findFirst().map(Suspect::deaths);
     if (fewest.isEmpty()) {
       return false;

@@ -16,6 +16,7 @@ public enum DeathCause {
   NO_HEARTBEATS("it sends no heartbeats"),
   NO_CATALOG("cannot reach the catalog"),
   CANNOT_CLOSE("could not close a shard"),
+  LOSES_LARGE_PACKETS("its link loses large packets"),
   NOT_JOINED("never finished joining"),
   STARVED("gets too little processor time");
 
@@ -34,6 +35,11 @@ public enum DeathCause {
   /** The cause for an incarnation that its own process says is over. */
   public static DeathCause resignation(boolean byInternalError) {
     return byInternalError ? INTERNAL_ERROR : RESIGNED;
+  }
+
+  /** Whether nothing keeps a server with this trouble from joining again, and showing it anew. */
+  boolean outlastsJoining() {
+    return this == STARVED || this == LOSES_LARGE_PACKETS;
   }
 
   String label() {

@@ -2,6 +2,7 @@ package io.refloat.coordinator.detection;
 
 import static io.refloat.coordinator.detection.DeathCause.CANNOT_CLOSE;
 import static io.refloat.coordinator.detection.DeathCause.LOG_STALLED;
+import static io.refloat.coordinator.detection.DeathCause.LOSES_LARGE_PACKETS;
 import static io.refloat.coordinator.detection.DeathCause.NOT_JOINED;
 import static io.refloat.coordinator.detection.DeathCause.NO_CATALOG;
 import static io.refloat.coordinator.detection.DeathCause.NO_HEARTBEATS;
@@ -82,19 +83,21 @@ public final class FailureDetector {
             symptom(SILENT, silence, HALF),
             symptom(LOG_STALLED, timeouts.stall(), HALF),
             symptom(STARVED, timeouts.stall().plus(silence), HALF),
+            symptom(LOSES_LARGE_PACKETS, timeouts.giveUp(), HALF),
             // Only a fence can take the place of a confirmed close, which includes a flush.
             symptom(CANNOT_CLOSE, timeouts.giveUp(), HALF),
             // No client waits for these two. What the server cannot open is given to another.
             symptom(NO_HEARTBEATS, timeouts.giveUp(), HALF),
             symptom(NO_CATALOG, timeouts.giveUp(), HALF),
             // Shards are offline, so in the end even most servers must be given up.
-            symptom(SILENT, silence.multipliedBy(3), COORDINATOR),
+            symptom(SILENT, timeouts.giveUp().plus(silence), COORDINATOR),
             symptom(CANNOT_CLOSE, timeouts.lastResort(), COORDINATOR),
             symptom(NOT_JOINED, timeouts.lastResort(), COORDINATOR));
     warnings =
         List.of(
             symptom(LOG_STALLED, Duration.ZERO, HALF),
             symptom(STARVED, timeouts.heartbeat(), HALF),
+            symptom(LOSES_LARGE_PACKETS, Duration.ZERO, HALF),
             symptom(NO_CATALOG, timeouts.late(), COORDINATOR));
     silentWithItsRack = symptom(SILENT, silence.multipliedBy(4).dividedBy(5), HALF);
     survey(Duration.ZERO, Duration.ZERO);
@@ -147,6 +150,11 @@ public final class FailureDetector {
       isolation.heardJoiningServer(clock);
     }
     update(server, health -> health.heartbeat(logStalled, catalogUnanswered, overslept, clock));
+  }
+
+  /** Says that a padded call was answered, or that it was lost and then a small one answered. */
+  void setLargeCallLost(IncarnationId server, boolean lost) {
+    update(server, health -> health.setLargeCallLost(lost, clock));
   }
 
   /** Says which server owes a close of this shard now: {@link IncarnationId#NONE} if none does. */
@@ -300,6 +308,7 @@ public final class FailureDetector {
     boolean mostHaveCatalog = tally(NO_CATALOG, heard, !mostLog || isLate(ownCatalogUnanswered));
     tally(CANNOT_CLOSE, heard, !mostHeartbeat || !mostHaveCatalog);
     tally(STARVED, heard, false);
+    tally(LOSES_LARGE_PACKETS, heard, !hearsMost);
     tally(NOT_JOINED, servers.size(), !mostLog);
   }
 

@@ -48,9 +48,9 @@ public final class LivenessMonitor {
         .dead()
         .forEach(
             (server, why) -> {
-              // A starved server with no shards harms nobody, and would only join and be evicted
+              // Without shards such a server harms nobody, and would only join and be evicted
               // again.
-              if (why.cause() != DeathCause.STARVED
+              if (!why.cause().outlastsJoining()
                   || !transaction.state().shardsOn(server).isEmpty()) {
                 evictions.evict(transaction, server, why);
               }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.detection;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -25,6 +26,9 @@ import java.util.Optional;
  *
  * <p>A firewall may also drop calls, and let the server's heartbeats out. If that lasts and no
  * other node reaches it either, its shards serve nobody.
+ *
+ * <p>A link with a wrong MTU passes these small calls, and no large write. So now and then a call
+ * is padded. If that one is lost and the next small one is not, the size may be to blame.
  */
 final class LivenessProbe {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(2), Duration.ofMillis(200));
@@ -34,18 +38,25 @@ final class LivenessProbe {
    */
   private static final int LASTING_FAILURES = 12;
 
+  /** More than a jumbo frame holds. */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[10_000]);
+
   private final Term term;
   private final FailureDetector detector;
   private final Evictions evictions;
   private final ServerState server;
   private boolean hasAnswered;
   private int failures;
+  private boolean isPadded;
+  private boolean paddedWasLost;
+  private long paddedNanos;
 
   LivenessProbe(Term term, FailureDetector detector, Evictions evictions, ServerState server) {
     this.evictions = evictions;
     this.term = term;
     this.detector = detector;
     this.server = server;
+    this.paddedNanos = term.nanos() - term.timeouts().silence().toNanos();
   }
 
   void attend() {
@@ -53,10 +64,13 @@ final class LivenessProbe {
     // A pause of the server's, on top of this hold, must still be shorter than the limit on
     // silence.
     long holdMillis = timeout.toMillis() * 2 / 5;
+    boolean isAnswering = hasAnswered && failures == 0;
+    isPadded = isAnswering && term.nanos() - paddedNanos >= term.timeouts().silence().toNanos();
     var request =
         AttendRequest.newBuilder()
+            .setPadding(isPadded ? PADDING : ByteString.EMPTY)
             .setTo(term.addressee(server.incarnation()))
-            .setWaitMillis(hasAnswered && failures == 0 ? (int) holdMillis : 0)
+            .setWaitMillis(isAnswering ? (int) holdMillis : 0)
             .build();
     term.call(server, HostingGrpc.getAttendMethod(), request, timeout, this::answered);
   }
@@ -74,10 +88,20 @@ final class LivenessProbe {
       hasAnswered = true;
       failures = 0;
       detector.answered(server.incarnation());
+      judgeSize();
       attend();
     } else if (answer instanceof CallResult.Failed(Throwable cause)) {
+      paddedWasLost |= isPadded;
       failed(transaction, cause);
     }
+  }
+
+  private void judgeSize() {
+    if (isPadded || paddedWasLost) {
+      detector.setLargeCallLost(server.incarnation(), paddedWasLost);
+    }
+    paddedNanos = isPadded ? term.nanos() : paddedNanos;
+    paddedWasLost = false;
   }
 
   private void failed(

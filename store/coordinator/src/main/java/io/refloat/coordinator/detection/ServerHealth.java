@@ -11,6 +11,9 @@ final class ServerHealth {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int SMOOTHING = 8;
 
+  /** Fewer could be the work of pauses, or of a link that loses packets of any size. */
+  private static final int TELLING_LARGE_LOSSES = 3;
+
   final String rack;
   private final boolean joining;
   private final long late;
@@ -25,6 +28,8 @@ final class ServerHealth {
   private long stalledSince = NEVER;
   private long withoutCatalogSince = NEVER;
   private long hungUpSince = NEVER;
+  private long losingLargeSince = NEVER;
+  private int largeLosses;
   private boolean everHeard;
   private boolean everAnswered;
   private boolean everFailed;
@@ -49,6 +54,12 @@ final class ServerHealth {
     heard(now);
     everAnswered = true;
     hungUpSince = NEVER;
+  }
+
+  void setLargeCallLost(boolean lost, long now) {
+    largeLosses = lost ? largeLosses + 1 : 0;
+    losingLargeSince =
+        largeLosses >= TELLING_LARGE_LOSSES ? Math.min(losingLargeSince, now) : NEVER;
   }
 
   void setHungUp(boolean hungUp, long now) {
@@ -138,6 +149,7 @@ final class ServerHealth {
       case SILENT -> lastHeard;
       case LOG_STALLED -> stalledSince;
       case NO_HEARTBEATS -> lastHeartbeat + silence;
+      case LOSES_LARGE_PACKETS -> losingLargeSince;
       case STARVED -> starvedSince;
       case NO_CATALOG -> withoutCatalogSince;
       case CANNOT_CLOSE ->

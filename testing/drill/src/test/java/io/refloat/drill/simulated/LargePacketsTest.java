@@ -7,7 +7,6 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.simulation.SimulatedNode;
@@ -26,7 +25,6 @@ class LargePacketsTest {
   }
 
   @Test
-  @KnownBug(id = "C73", failsWith = "no answer within 60000 ms")
   void aLargeWriteIsAnsweredWithinAMinute() {
     write(4_000);
   }
@@ -37,6 +35,7 @@ class LargePacketsTest {
           cluster.create("t", 1);
           SimulatedNode driver = cluster.simulation.driver();
           Network network = losingLargeCalls(driver, cluster.ownerOf("t").getName());
+          cluster.simulation.links().setMtu(cluster.ownerOf("t").getName(), MTU);
           var options = ClientOptions.DEFAULT.withTimeout(PlainCluster.PATIENCE);
           Table table =
               RefloatClient.connect(List.of(PlainCluster.COORDINATOR), options, network, driver)
