@@ -179,6 +179,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bug-abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
 | `AbandonedAttemptTest`'s two batches | Puts at timestamp 0 | Later puts take the server's time | As strict. The entries would otherwise be joined, and the tests pass for nothing |
 | The mark on `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | Expected the status call to fail, since it met the coordinator just as that gave way | Expects the test's own assertion to fail, with all 24 shards offline | Not yet reviewed. New records shifted that moment. The test is unchanged |
+| `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | Not yet reviewed. No name has a colon, so the same operations match. No assertion changed |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |

@@ -86,9 +86,12 @@ The policy lets the page connect to any address, because it must be able to try 
   test's screenshots did. A rack is now lost only when all its nodes are, and other deaths are counted beside it. The next screenshot blamed the catalog when it was the console that could not be reached.
 - **The fleet drill could no longer finish,** with or without viewers. An earlier cure for a hostile client let eight listings through for each append, and refused the thousand and first. While all servers
   restarted, the drill's 200 listings a second, of one table each, were enough. What needed a bound was bytes, so listings are now made at once until 2 MB of them wait for the log.
+- **It was only ever looked at on a wide screen, with short keys.** On a phone the buttons were off the screen, and keys with a long common prefix were cut to look alike. Keys now wrap, and under 700 pixels each row of a table is a block.
+  Cutting out the common prefix would be shorter, but such a key cannot be copied into a command.
+- **Limits were rounded and hidden.** An age of 71 h was "2 days", in a tooltip. Limits are now printed as `table list` prints them, an operation shows its deadline, and an alteration says what it changes.
 - **Eight threads were too few.** Viewers who waited for one slow list held them all, and the catalog's status, which needs no coordinator, waited 1.9 s behind them.
 
 ## What is missing
 
-Catalog members appear by address and in no rack, because the catalog does not know their racks. Gateways do not appear, because they do not register anywhere.
+Catalog members appear by address and in no rack, because the catalog does not know their racks. Tables show no load, and shards cannot be sorted by it. Gateways do not appear, because they do not register anywhere.
 None of the coordinator's procedures has children yet, so trees have been drawn only from made-up answers.

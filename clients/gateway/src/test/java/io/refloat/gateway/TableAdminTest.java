@@ -77,7 +77,7 @@ class TableAdminTest extends BigtableTestCase {
     Future<?> reply = admin.modifyFamiliesAsync(request);
     while (!reply.isDone()
         && cluster.direct.admin().operationsAfter(hold, true).stream()
-                .filter(operation -> operation.getDescription().equals("alter " + name))
+                .filter(operation -> operation.getDescription().startsWith("alter " + name + ":"))
                 .count()
             < place) {
       Thread.onSpinWait();

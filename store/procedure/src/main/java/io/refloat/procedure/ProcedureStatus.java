@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param children those that are live
  * @param submitter as given to {@link Transaction#attribute}, or empty
  * @param endedMicros 0 while it is live
+ * @param deadlineMicros when, by the wall clock, it will be rolled back unless it has committed; or
+ *     0
  */
 public record ProcedureStatus(
     ProcedureId id,
@@ -27,7 +29,8 @@ public record ProcedureStatus(
     List<ProcedureId> children,
     String submitter,
     long submittedMicros,
-    long endedMicros) {
+    long endedMicros,
+    long deadlineMicros) {
 
   /** Whether it has completed or rolled back. */
   public boolean ended() {

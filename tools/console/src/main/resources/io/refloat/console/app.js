@@ -122,6 +122,10 @@ const update = keepRendering(render);
 let typing;
 
 window.addEventListener('hashchange', () => {
+  document.getElementById('confirm').close();
+  // A box that has the focus keeps its text, which now belongs to another view.
+  if (document.activeElement instanceof HTMLInputElement) document.activeElement.blur();
+  clearTimeout(typing);
   window.scrollTo(0, 0);
   update();
 });

@@ -33,6 +33,13 @@ export function duration(micros) {
   return seconds < 2 * 86400 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86400)} days`;
 }
 
+/** A limit, exactly, as the command line prints it: in the largest unit that gives a whole number. */
+export function exactDuration(micros) {
+  const units = Object.entries({d: 86400 * SECOND, h: 3600 * SECOND, m: 60 * SECOND, s: SECOND});
+  const [suffix, length] = units.find(([, it]) => micros % it === 0) ?? ['ms', 1000];
+  return `${micros / length}${suffix}`;
+}
+
 export const ago = (micros, now) => (now - micros < SECOND ? 'just now' : `${duration(now - micros)} ago`);
 
 /** In the browser's time zone, with the date unless it is today's. */

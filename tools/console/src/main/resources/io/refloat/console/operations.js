@@ -150,7 +150,7 @@ function rows({operation, keeps_waiting, children, child_count}, depth, now, vie
       keeps_waiting > 0 && h('div.warning', `keeps ${count(keeps_waiting, 'operation')} waiting`),
     ),
     stateOf(operation),
-    progress(operation),
+    [progress(operation), deadline(operation, now) && h('div.detail', `Deadline: ${deadline(operation, now)}`)],
     operation.submitter || h('span.detail', 'the cluster'),
     duration((operation.ended_micros || now) - operation.submitted_micros),
     cancelButton(operation, viewing),
@@ -162,6 +162,10 @@ function rows({operation, keeps_waiting, children, child_count}, depth, now, vie
     ...children.flatMap(child => rows(child, depth + 1, now, viewing)),
     ...(hidden > 0 ? [more] : []),
   ];
+}
+
+function deadline({deadline_micros: at}, now) {
+  return at > 0 && `${clock(at)}, in ${duration(at - now)}`;
 }
 
 function progress(operation) {
@@ -209,6 +213,7 @@ function facts({operation, keeps_waiting}, now) {
     ['Submitted', `${clock(submitted)}, ${ago(submitted, now)}`],
     ['By', operation.submitter || 'the cluster'],
     ['Ended', ended > 0 && `${clock(ended)}, after ${duration(ended - submitted)}`],
+    ['Deadline', deadline(operation, now)],
     ['Reason', operation.reason],
     ['Lock', operation.blockers.length > 0 && progress(operation)],
     ['Part of', parent > 0 && link('operation', {id: parent}, `#${parent}`)],

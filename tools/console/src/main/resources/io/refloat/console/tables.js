@@ -1,7 +1,7 @@
 // Tables, and a search through shards. The coordinator does the searching, and sends one page.
 
 import {h} from './dom.js';
-import {bytes, duration, keyHex, keyText, number} from './format.js';
+import {bytes, exactDuration, keyHex, keyText, number} from './format.js';
 import {live} from './live.js';
 import {badge, choices, empty, href, link, loaded, panel, searchBox, table} from './widgets.js';
 
@@ -38,7 +38,7 @@ export function tablesPage(_, {search = ''}) {
   );
 }
 
-export function shardsPage(_, parameters) {
+export function shardsPage({nodes}, parameters) {
   const {table: name, server, key, offline, from_table, from_key} = parameters;
   const filter = {table: name, server, key, offline};
   const feed = live('shards', {
@@ -48,6 +48,7 @@ export function shardsPage(_, parameters) {
     from_table,
     from_key: from_key ?? (name && keyHex(key ?? '')),
   });
+  const rowOf = shard => shardRow(shard, Boolean(name && key) && holds(shard.range, keyHex(key)));
   const controls = [
     searchBox('table', 'Table', name, 'Any'),
     h('span', name && searchBox('key', 'From row', key, 'A key, with \\xNN for any byte')),
@@ -61,7 +62,7 @@ export function shardsPage(_, parameters) {
     'Shards',
     controls,
     loaded(feed, ({shards, next}) => [
-      shards.length > 0 ? table(SHARD_COLUMNS, shards.map(shardRow)) : noShards(filter),
+      shards.length > 0 ? table(SHARD_COLUMNS, shards.map(rowOf)) : noShards(filter, nodes),
       h(
         'p.note.pager',
         from_table && link('shards', filter, 'First'),
@@ -71,16 +72,28 @@ export function shardsPage(_, parameters) {
   );
 }
 
-function noShards({table, server, offline}) {
+/** Keys in hex sort as their bytes do. */
+function holds({start, end}, key) {
+  return start <= key && (!end || key < end);
+}
+
+function noShards({table, server, offline}, nodes) {
+  const node = nodes.find(it => it.role === 'server' && it.name === server);
+  const unknown = (kind, name) => empty(`No ${kind} is called “${name}”. Names must be given in full.`);
+  if (table) {
+    const tables = live('tables').data?.tables;
+    if (!tables) return empty('Loading…');
+    if (!tables.some(it => it.schema.name === table)) return unknown('table', table);
+  }
+  if (server && !node) return unknown('server', server);
+  if (node?.state === 'dead') return empty(`${server} is dead, and no longer has any shards.`);
   if (offline) return empty('No such shard is offline.');
-  return empty(
-    table || server ? 'No shard matches. Names must be given in full.' : 'There are no shards yet.',
-  );
+  return empty(server ? `${server} has no such shard.` : 'There are no shards yet.');
 }
 
 function tableRow({schema, shards, offline_shards, stored_bytes}) {
   const limits = family =>
-    `keeps ${number(family.max_versions)}${family.max_age_micros ? `, for ${duration(family.max_age_micros)}` : ''}`;
+    `,versions=${family.max_versions}${family.max_age_micros ? `,age=${exactDuration(family.max_age_micros)}` : ''}`;
   const offline = link(
     'shards',
     {table: schema.name, offline: 1},
@@ -89,21 +102,21 @@ function tableRow({schema, shards, offline_shards, stored_bytes}) {
   return [
     link('shards', {table: schema.name}, schema.name),
     offline_shards > 0 ? offline : badge('good', 'serving'),
-    schema.families.map(family => h('span.tag', {title: limits(family)}, family.name)),
+    schema.families.map(family => h('span.tag', family.name, h('span.detail', limits(family)))),
     number(shards),
     bytes(stored_bytes),
   ];
 }
 
-function shardRow(shard) {
+function shardRow(shard, holdsKey) {
   const {size} = shard;
-  const key = (hex, otherwise) =>
-    hex ? h('code.key', {title: keyText(hex)}, keyText(hex)) : h('span.detail', otherwise);
+  const key = (hex, otherwise) => (hex ? h('code.key', keyText(hex)) : h('span.detail', otherwise));
+  const trouble = (shard.quarantined && 'quarantined') || (shard.server_silent && 'server silent');
   return [
     link('shards', {table: shard.table}, shard.table),
-    key(shard.range.start, 'the start'),
+    [key(shard.range.start, 'the start'), holdsKey && h('div', h('span.tag.busy', 'holds that row'))],
     key(shard.range.end, 'the end'),
-    shard.quarantined ? badge('bad', 'quarantined') : badge(LEVELS[shard.state], shard.state),
+    trouble ? badge('bad', trouble) : badge(LEVELS[shard.state], shard.state),
     shard.server && link('shards', {server: shard.server}, shard.server),
     number(size.files),
     bytes(size.stored_bytes),

@@ -42,7 +42,7 @@ export function table(headings, rows) {
         rows.map(row =>
           h(
             'tr',
-            row.map((cell, i) => h(`td${kind(i)}`, cell)),
+            row.map((cell, i) => h(`td${kind(i)}`, {'data-heading': headings[i].replace('#', '')}, h('div', cell))),
           ),
         ),
       ),

@@ -149,6 +149,7 @@ final class StatusViews {
             .setReason(status.reason())
             .setSubmitter(status.submitter())
             .setSubmittedMicros(status.submittedMicros())
+            .setDeadlineMicros(status.deadlineMicros())
             .setEndedMicros(status.endedMicros());
     if (!status.ended()) {
       operation

@@ -93,6 +93,17 @@ public record AlterTable(
 
   @Override
   public String description() {
-    return "alter " + table;
+    List<String> parts =
+        Stream.concat(
+                dropped.stream().map(it -> "drop " + it),
+                changes.stream().map(FamilyAlteration::description))
+            .toList();
+    List<String> shown = parts.stream().limit(3).toList();
+    int more = parts.size() - shown.size();
+    return "alter "
+        + table
+        + ": "
+        + String.join("; ", shown)
+        + (more > 0 ? " and " + more + " more" : "");
   }
 }

@@ -2,6 +2,9 @@ package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.TableDescriptor;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.Optional;
 
 /** What an alteration asks of one family. It is merged with the schema under the table's lock. */
@@ -22,6 +25,19 @@ public record FamilyAlteration(
         Optional.of(family.maxVersions()),
         Optional.of(family.maxAgeMicros()),
         Expectation.EITHER);
+  }
+
+  /** Such as "set m,versions=3,age=2h30m". */
+  String description() {
+    return (expected == Expectation.ABSENT ? "add " : "set ")
+        + name
+        + maxVersions.map(it -> ",versions=" + it).orElse("")
+        + maxAgeMicros.map(it -> ",age=" + age(it)).orElse("");
+  }
+
+  private static String age(long micros) {
+    String iso = Duration.of(micros, ChronoUnit.MICROS).toString();
+    return micros == 0 ? "unlimited" : iso.substring("PT".length()).toLowerCase(Locale.ROOT);
   }
 
   FamilyDescriptor mergedWith(TableDescriptor schema) {

@@ -60,7 +60,7 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
       }
     }
     if (window.isEmpty()) {
-      return step.done();
+      return step.remember(new MaintainTable(table, compact)).done();
     }
     var wanted = new TargetState.Maintain(maintained.request(), compact);
     window.stream()
@@ -89,7 +89,7 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
 
   @Override
   public String description() {
-    return verb() + " " + table + (from.isUnbounded() ? "" : ", now at " + from);
+    return verb() + " " + table + (from.isUnbounded() ? "" : ", done up to " + from);
   }
 
   private String verb() {

@@ -25,7 +25,7 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   OpenTransaction(ProcedureExecutor<S, C, E> core) {
     this.core = core;
     this.ledger = core.ledger;
-    this.statuses = new Statuses(ledger, core.scheduler);
+    this.statuses = new Statuses(ledger, core.scheduler, core.agenda);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.refloat.procedure.ProcedureStatus.State;
 import io.refloat.procedure.ProcedureStatus.Steps;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.ProcedureOutcome;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +20,10 @@ final class Statuses {
 
   private final EngineState<?, ?, ?> ledger;
   private final Scheduler<?, ?, ?> scheduler;
+  private final TaskQueue tasks;
 
-  Statuses(EngineState<?, ?, ?> ledger, Scheduler<?, ?, ?> scheduler) {
+  Statuses(EngineState<?, ?, ?> ledger, Scheduler<?, ?, ?> scheduler, TaskQueue tasks) {
+    this.tasks = tasks;
     this.ledger = ledger;
     this.scheduler = scheduler;
   }
@@ -81,7 +84,15 @@ final class Statuses {
         List.copyOf(run.progress.children()),
         run.progress.submitter(),
         run.progress.submitted().wallMicros(),
-        0);
+        0,
+        deadlineMicrosOf(run));
+  }
+
+  private long deadlineMicrosOf(RunningProcedure<?, ?, ?> run) {
+    long deadline = run.progress.submitted().deadline();
+    return deadline == EngineState.NEVER || run.committed() || run.progress.abortReason() != null
+        ? 0
+        : tasks.wallMicros() + (deadline - tasks.in(Duration.ZERO)) / 1_000;
   }
 
   private static State stateOf(RunningProcedure<?, ?, ?> run) {
@@ -110,6 +121,7 @@ final class Statuses {
         List.of(),
         outcome.submitter(),
         outcome.submittedMicros(),
-        outcome.ended().wallMicros());
+        outcome.ended().wallMicros(),
+        0);
   }
 }

@@ -114,6 +114,14 @@ final class Browser implements AutoCloseable {
         .untilAsserted(() -> assertThat(text(selector)).as(() -> text("body")).contains(parts));
   }
 
+  /** Gives the page this many pixels across, which a window cannot go down to. 0 undoes it. */
+  void emulateWidth(int pixels) {
+    var metrics = Map.of("width", pixels, "height", 0, "deviceScaleFactor", 0, "mobile", false);
+    post(
+        "/goog/cdp/execute",
+        Map.of("cmd", "Emulation.setDeviceMetricsOverride", "params", metrics));
+  }
+
   void click(String selector) {
     post(element(selector) + "/click", Map.of());
   }

@@ -46,6 +46,7 @@ class ConsoleInBrowserTest {
 
   @AfterEach
   void thePageThrewNothing() {
+    browser.emulateWidth(0);
     assertThat(browser.errors()).isEmpty();
   }
 
@@ -69,6 +70,53 @@ class ConsoleInBrowserTest {
     browser.awaitText("tbody tr:first-child", "eeeeeeee", "f1111111", "open");
     assertThat(browser.text("tbody").lines().filter(it -> it.contains("metrics"))).hasSize(8);
     assertThat(browser.run("return document.activeElement.id").asText()).isEqualTo("key");
+    assertThat(browser.text("tbody tr:first-child")).contains("holds that row");
+    assertThat(browser.text("tbody")).containsOnlyOnce("holds that row");
+
+    browser.run("location.hash = 'shards?table=metrics'");
+    browser.awaitText("tbody tr:first-child", "the start");
+    assertThat(browser.run("return document.getElementById('key').value").asText()).isEmpty();
+
+    browser.open(console + "/#shards?table=metric&offline=1");
+    browser.awaitText("main", "No table is called “metric”");
+  }
+
+  @Test
+  void limitsAndWhatAnAlterationChangedAreShownExactly() {
+    refloat("table", "create", "aged", "--family=a,age=71h", "--family=b,age=150m", "--shards=40");
+    refloat("table", "alter", "aged", "--family=c,versions=3");
+    String flush = refloat("table", "flush", "aged", "--no-wait").out().strip();
+
+    browser.open(console + "/#tables");
+    browser.awaitText("tbody", "a,versions=1,age=71h", "b,versions=1,age=150m");
+    browser.open(console + "/#operation?id=" + flush);
+    browser.awaitText("main header", "completed");
+    assertThat(browser.text("main h2")).isEqualTo("#" + flush + " flush aged");
+    browser.open(console + "/#operations?ended=1");
+    browser.awaitText("tbody", "alter aged: set c,versions=3");
+  }
+
+  @Test
+  void aPhoneShowsDeadlinesButtonsAndWholeKeys() throws IOException {
+    refloat("table", "create", "long", "--family=f");
+    String key = "tenant-0001/datacentre-west/host-0001/processor/load/";
+    refloat("shard", "split", "long", key + "a");
+    refloat("shard", "split", "long", key + "b");
+    String hold = refloat("table", "hold", "long", "--deadline=20m", "--no-wait").out().strip();
+    browser.emulateWidth(375);
+
+    browser.open(console + "/#shards?table=long");
+    browser.awaitText("tbody", key + "a", key + "b");
+    assertNothingIsCutOff("phone-shards");
+    browser.open(console + "/#operations?search=long");
+    browser.awaitText("tbody", "Deadline: ", " min");
+    assertNothingIsCutOff("phone-operations");
+
+    browser.click("tbody button");
+    browser.run("location.hash = 'tables'");
+    browser.awaitText("main h2", "Tables");
+    assertThat(browser.text("dialog[open]")).isEmpty();
+    refloat("op", "cancel", hold);
   }
 
   @Test
@@ -187,6 +235,27 @@ class ConsoleInBrowserTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void withEveryServerFrozenNoShardIsSaidToServe() throws Exception {
+    LocalCluster cluster = LocalCluster.open(folder);
+    browser.open(console);
+    cluster.refresh();
+
+    cluster.pause(cluster.layout().withRole(Role.SERVER));
+    try {
+      browser.awaitText("#verdict", "shards are offline: no server answers");
+      browser.screenshot("all-frozen");
+      JsonNode shards = refloat("status", "--json").json().get("shards");
+      assertThat(shards.get("offline")).isEqualTo(shards.get("total"));
+    } finally {
+      cluster.resume(cluster.layout().withRole(Role.SERVER));
+    }
+
+    browser.awaitText("#verdict", "Every shard is serving");
+    browser.awaitText("#coming-back", "answer again", "of silence");
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE - 1)
   void anOpenPageFollowsTheLossOfTheRackThatServesIt() throws Exception {
     LocalCluster cluster = LocalCluster.open(folder);
@@ -209,6 +278,13 @@ class ConsoleInBrowserTest {
     assertThat(browser.text("#peak")).containsPattern("At most [1-9]\\d+ shards");
     assertThat(browser.text("#source")).doesNotContain(active.get("name").asText());
     browser.screenshot("rack-lost");
+    browser.emulateWidth(375);
+    assertNothingIsCutOff("phone-overview");
+    browser.run("location.hash = 'recoveries'");
+    browser.awaitText(".detail.facts", "Fence its log");
+    assertNothingIsCutOff("phone-recoveries");
+    browser.emulateWidth(0);
+    browser.run("location.hash = ''");
 
     cluster.kill(cluster.layout().inRack(rack));
     refloat("cluster", "up");
@@ -232,6 +308,13 @@ class ConsoleInBrowserTest {
     cluster.kill(cluster.layout().nodes());
     browser.awaitText("#no-contact", "does not answer", " old.");
     browser.screenshot("no-contact");
+  }
+
+  private void assertNothingIsCutOff(String screenshot) throws IOException {
+    browser.screenshot(screenshot);
+    String overflowing =
+        "return [...document.querySelectorAll(arguments[0])].filter(it => it.scrollWidth > it.clientWidth).map(it => it.tagName)";
+    assertThat(browser.run(overflowing, "html, nav, .scroll, .key")).isEmpty();
   }
 
   private void assertUnharmed() {
