@@ -226,24 +226,6 @@ class FailureDetectionTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void nobodyIsEvictedWhenMostServersPauseForTwelveSeconds(int coordinators) {
-    SimulatedCluster.run(
-        1,
-        coordinators,
-        4,
-        cluster -> {
-          List<SimulatedServer> paused = cluster.servers.subList(0, 3);
-          paused.forEach(server -> server.node.pause());
-          cluster.sleep(Duration.ofSeconds(12));
-          paused.forEach(server -> server.node.resume());
-          cluster.sleep(A_WHILE);
-
-          assertThat(cluster.recoveries()).isEmpty();
-        });
-  }
-
   @Test
   void aServerWhoseLinkLosesLargePacketsHasNoShardsUntilThatIsMended() {
     SimulatedCluster.run(

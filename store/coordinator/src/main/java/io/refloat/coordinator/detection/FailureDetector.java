@@ -90,7 +90,7 @@ public final class FailureDetector {
             symptom(NO_HEARTBEATS, timeouts.giveUp(), HALF),
             symptom(NO_CATALOG, timeouts.giveUp(), HALF),
             // Shards are offline, so in the end even most servers must be given up.
-            symptom(SILENT, timeouts.giveUp().plus(silence), COORDINATOR),
+            symptom(SILENT, silence.multipliedBy(3), COORDINATOR),
             symptom(CANNOT_CLOSE, timeouts.lastResort(), COORDINATOR),
             symptom(NOT_JOINED, timeouts.lastResort(), COORDINATOR));
     warnings =
