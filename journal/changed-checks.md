@@ -178,7 +178,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `PutInPlaceTest`'s known bug G12 | The append outlives the second put | `GranularityTestCase`: the second put replaces it, and shows once | Weaker: [that is Bigtable's rule](bug-retried-put-replaces-a-later-append.md) |
 | `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bug-abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
 | `AbandonedAttemptTest`'s two batches | Puts at timestamp 0 | Later puts take the server's time | As strict. The entries would otherwise be joined, and the tests pass for nothing |
-| The mark on `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | Expected the status call to fail, since it met the coordinator just as that gave way | Expects the test's own assertion to fail, with all 24 shards offline | Not yet reviewed. New records shifted that moment. The test is unchanged |
+| `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | Not yet reviewed. Nothing was removed |
+| `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | Not yet reviewed. A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
 | `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | Not yet reviewed. No name has a colon, so the same operations match. No assertion changed |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |

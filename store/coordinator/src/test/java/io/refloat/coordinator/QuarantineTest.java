@@ -116,7 +116,7 @@ class QuarantineTest {
    * below, with five servers and four deaths. So one of the two tests must fail.
    */
   @Test
-  @KnownBug(id = "K27", failsWith = "but was: 24")
+  @KnownBug(id = "K27", failsWith = "the last server is spared")
   void evenAmongSixServersACulpritSparesTheLast() {
     SimulatedCluster.run(
         1,
@@ -127,10 +127,12 @@ class QuarantineTest {
           cluster.world.stalling = command -> command.getShardId() == id;
           var first = cluster.ownerOf("m");
           first.node.kill();
+          int left = cluster.servers.size() - 1;
           for (int seconds = 0; seconds < 120; seconds++) {
             cluster.sleep(Duration.ofSeconds(1));
             if (isOwned(cluster, id)) {
               cluster.ownerOf("m").node.kill();
+              assertThat(--left).as("the last server is spared").isPositive();
             }
           }
 
@@ -405,14 +407,14 @@ class QuarantineTest {
           long id = poison(cluster);
           for (int evictions = 0; evictions < 5; evictions++) {
             var heir = cluster.servers.get(awaitHeir(cluster, id));
+            long incarnation = heir.standIn().incarnation;
             if (evictions % 2 == 0) {
               heir.node.pause();
             } else {
               heir.logStalled = Duration.ofMinutes(1);
             }
             cluster.await(
-                "it is evicted",
-                () -> shard(cluster.image(), id).server().value() != heir.standIn().incarnation);
+                "it is evicted", () -> shard(cluster.image(), id).server().value() != incarnation);
             heir.logStalled = Duration.ZERO;
             assertThat(cluster.status().getQuarantinedShards()).isZero();
           }
