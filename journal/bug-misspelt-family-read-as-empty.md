@@ -14,6 +14,7 @@ A real pattern, such as `a|b`, names no family and may match none.
 
 **Fix.** The compiler collects every family that a filter names exactly. Each read carries them as `required_families`, and the shard checks them against the schema by which it reads. The fallback is gone.
 A family that is dropped in mid-scan now ends the scan, which reverses a part of [G22](bug-gateway-scan-outlived-its-caller.md).
+Each call uses one pinned handle, so the same goes for a family or table that is dropped and made again (`NamesakeTest`). The code is `NOT_FOUND` and not `ABORTED`, after which clients would resume in the new one without a word.
 
 | rejected | why |
 |---|---|

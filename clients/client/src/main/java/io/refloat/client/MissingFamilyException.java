@@ -1,8 +1,11 @@
 package io.refloat.client;
 
-/** A read names a family that its table lacks. The code is {@code INVALID}. */
+/**
+ * A read names a family that its table lacks, and the code is {@code INVALID}. Or it selects one
+ * that was dropped after its work began, and the code is {@code ABORTED}.
+ */
 public final class MissingFamilyException extends RefloatException {
-  MissingFamilyException(String message) {
-    super(Code.INVALID, Effect.NONE, message);
+  MissingFamilyException(Code code, String message) {
+    super(code, Effect.NONE, message);
   }
 }

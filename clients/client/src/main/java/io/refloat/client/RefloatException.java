@@ -105,8 +105,12 @@ public class RefloatException extends RuntimeException {
       return translated;
     }
     if (failure instanceof RequestFailure given) {
-      if (given.reason() == RequestFailure.Reason.NO_SUCH_FAMILY && !changes) {
-        return new MissingFamilyException(String.valueOf(given.getMessage()));
+      boolean lacksFamily =
+          given.reason() == RequestFailure.Reason.NO_SUCH_FAMILY
+              || given.reason() == RequestFailure.Reason.FAMILY_DROPPED;
+      if (lacksFamily && !changes) {
+        return new MissingFamilyException(
+            codeOf(given.reason()), String.valueOf(given.getMessage()));
       }
       Duration hint = given.retryAfter();
       return hint != null

@@ -44,6 +44,7 @@ public final class ReadHandlers {
     Table table =
         client
             .table(names.table(request.getTableName(), request.getAppProfileId()))
+            .pinned()
             .abandoningWritesWhen(call.end());
     switch (request.getRequestStatsView()) {
       case REQUEST_STATS_VIEW_UNSPECIFIED, REQUEST_STATS_NONE -> {}
