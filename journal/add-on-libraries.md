@@ -17,6 +17,8 @@ Neither was a dependency that a version number could raise. Hadoop's three shade
 
 The gateway's add-on has only Bigtable's generated classes and RE2/J.
 
+The add-on for HDFS went from about 100 MB to 40. Its tests pass on these jars, and so did a fence with Kerberos and a short run of YCSB. No test checks the versions.
+
 ## What is left
 
 - Jetty 9.4.58 is the last public release of its line, and Hadoop's daemons do not run on a later line. Only the NameNode and DataNodes of a local cluster start it, on loopback.

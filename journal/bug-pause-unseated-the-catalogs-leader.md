@@ -24,6 +24,6 @@ A lone member held eight elections in eight pauses of 1.7 s. Three members that 
 
 Followers' timeouts are as before, so a leader that pauses alone is replaced as quickly, and learns of the new term from its first heartbeat. A pause of over 12 s still costs an election.
 
-`PausedCatalogTest` stops a process with one or three members.
+`PausedCatalogTest` stops a process with one or three members. With only the first cure, the case of three failed.
 
 [K25](bug-starved-catalog-commits-nothing.md) stays open: members that always take 6 s to answer still elect nobody.

@@ -25,3 +25,4 @@ Until the check has passed, the process can append to no log, so it acknowledges
 The check begins as the process connects, so a standby has done it before it takes over.
 
 `StartupCheckTest` has both cases, with a list of callers in place of Kerberos. Both failed without the check.
+With the review's own set-up, Kerberos alone still fences, and with authorization too the first append is refused.

@@ -37,7 +37,7 @@ cp -Rp "$unpacked" "$home" && rm -rf "$unpacked"
 # From here on a start-up cache that does not fit the copy is an error.
 options=-XX:AOTMode=on
 [[ $(refloat --version) == "refloat "[0-9]*" (commit $(<"$home/COMMIT"))" ]] || fail "it does not know its version"
-refloat cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 >/dev/null
+refloat cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 --catalog-members 5 >/dev/null
 refloat table create greetings --family f >/dev/null
 refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"

@@ -256,7 +256,7 @@ public final class HdfsStorage implements SharedStorage {
           startupCheck.requireWorkingFence();
           return;
         } catch (IOException | StorageException e) {
-          log.error("Cannot serve yet: {}", HdfsCall.failure(address, e).getMessage());
+          log.warn("Cannot serve yet: {}", HdfsCall.failure(address, e).getMessage());
           environment.sleep(BETWEEN_CHECKS.after(attempt));
         }
       }

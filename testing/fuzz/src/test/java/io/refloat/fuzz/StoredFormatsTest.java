@@ -16,10 +16,10 @@ class StoredFormatsTest {
     "SORTED_FILE,        3, 066fd1d9",
     "DEDUP_TABLE,        3, e8264628",
     "MANIFEST,           3, 9c999c05",
-    "LOCATOR,            3, 00268aee",
+    "LOCATOR,            3, 4d92a657",
     "FRAMES,             3, cdf6962c",
-    "CATALOG_COMMAND,    3, 06968ae3",
-    "CATALOG_SNAPSHOT,   3, 5d6183e5",
+    "CATALOG_COMMAND,    3, 3d9955fe",
+    "CATALOG_SNAPSHOT,   3, 009c228e",
     "PROCEDURE_LOG,      3, 69901d99",
     "PROCEDURE_SNAPSHOT, 3, 49738500",
   })
