@@ -1,76 +1,123 @@
 # shellcheck shell=bash
-# Sourced by ./dev, with $root set and maven defined.
+# Sourced by ./dev, with $root set and maven and lint defined. See journal/quicker-ci.md.
 #
-# Maven would test each module only after those that it depends on, and most tests wait on real
-# processes rather than compute. So everything is built once, and then tested in lanes that run side
-# by side, each on eight processors of its own. A smaller machine runs them one after another.
+# Maven would test each module only after those that it depends on, and many tests wait on real
+# processes rather than compute. So everything is built once, and then lanes of eight processors
+# each take one suite after another from a queue. A smaller machine has one lane.
 
 readonly PROCESSORS_OF_A_LANE=8
 readonly JARS=(jar:jar jar:test-jar)
+readonly LOGS=$root/target/test-logs
 
-# The last lane takes whatever the others do not name, so a new test cannot be left out.
-readonly NAMED_LANES=(
-  'io/refloat/cli/drill/StoreDrillsTest'
-  'io/refloat/cli/**/*Test,!io/refloat/cli/drill/StoreDrillsTest'
-  'io/refloat/fileservice/**/*Test,io/refloat/hdfs/**/*Test'
-)
-readonly OTHER_TESTS='**/*Test,!io/refloat/cli/**,!io/refloat/fileservice/**,!io/refloat/hdfs/**'
-readonly LANES=("${NAMED_LANES[@]}" "$OTHER_TESTS")
+# Longest first, so that the lanes end together.
+readonly SUITES=(drills files commands simulated rest other-drills static)
+
+readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
+readonly LONGEST_SIMULATIONS='!*RunTest,!CrashAtEveryRecordTest,!ModelTest,!LoadTest'
+
+# Prints a pattern for the tests in these packages, or with ! before a name for those outside it.
+packages() {
+  local name patterns=()
+  for name; do patterns+=("${name%%[a-z]*}io/refloat/${name#!}/**/*Test"); done
+  (IFS=, && echo "${patterns[*]}")
+}
+
+# Starts the tests that match $2, spread over $1 JVMs. Threads would share one logger, on which
+# a simulation listens for errors.
+start_tests() {
+  start maven "${JARS[@]}" surefire:test -DforkCount="$1" -Dtest="$2" \
+    -DtempDir="surefire-$BASHPID-${#started[@]}"
+}
+
+start() {
+  "$@" &
+  started+=($!)
+}
+
+start_simulated() {
+  start_tests "$1" "$(packages drill)$2"
+  start_tests "$1" "$(packages coordinator procedure)$2"
+  start_tests "$1" "$(packages shard server client)$2"
+}
+
+run_suite() {
+  local started=() process status=0
+  case $1 in
+    drills) start_tests 1 $STORE_DRILLS ;;
+    other-drills) start_tests 1 "$(packages cli/drill),!$STORE_DRILLS" ;;
+    commands) start_tests 1 "$(packages cli '!cli/drill')" ;;
+    files)
+      start_tests 1 "$(packages fileservice)"
+      start_tests 1 "$(packages hdfs)"
+      ;;
+    simulated) start_simulated 3 '' ;;
+    fast) start_simulated $((($(processor_count) + 3) / 4)) ",$LONGEST_SIMULATIONS" ;;
+    rest) # takes whatever the others do not name, so a new test cannot be left out
+      start_tests 1 "$(packages gateway)"
+      start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway})"
+      ;;
+    static)
+      start lint
+      start scripts/test-release.sh "$archive"
+      ;;
+  esac
+  for process in "${started[@]}"; do wait "$process" || status=1; done
+  return $status
+}
+
+processor_count() { nproc 2>/dev/null || getconf _NPROCESSORS_ONLN; }
 
 # The numbers of the processors that this process may use, one to a line.
 own_processors() {
   local range
-  for range in $(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status 2>/dev/null | tr , ' '); do
+  for range in $(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status | tr , ' '); do
     seq "${range%-*}" "${range#*-}"
   done
 }
 
+# Runs, as lane $1 of $2, each suite that no other lane has taken.
 run_lane() {
-  maven "${JARS[@]}" surefire:test -Dtest="${LANES[$1]}" -DtempDir="surefire-$1"
-}
-
-# Runs every lane whose number leaves the remainder $1 when divided by $2.
-run_share_of_lanes() {
-  local share=$1 shares=$2 lane status=0
-  if ((shares > 1)); then
-    local each=$(($(own_processors | wc -l) / shares))
-    taskset -pc "$(own_processors | sed -n "$((share * each + 1)),+$((each - 1))p" | paste -sd,)" \
+  local lane=$1 lanes=$2 suite verdict status=0
+  if ((lanes > 1)); then
+    local each=$(($(processor_count) / lanes))
+    taskset -pc "$(own_processors | sed -n "$((lane * each + 1)),+$((each - 1))p" | paste -sd,)" \
       $BASHPID >/dev/null
   fi
-  for ((lane = share; lane < ${#LANES[@]}; lane += shares)); do
-    run_lane $lane || status=1
+  for suite in "${SUITES[@]}"; do
+    (set -o noclobber && : >"$LOGS/$suite.log") 2>/dev/null || continue
+    SECONDS=0 verdict=passed
+    run_suite "$suite" >>"$LOGS/$suite.log" 2>&1 || verdict=FAILED status=1
+    [[ $verdict == passed ]] || grep -v '^\[INFO\]' "$LOGS/$suite.log" || true
+    echo "dev: the suite '$suite' $verdict in $SECONDS s"
   done
   return $status
 }
 
 run_lanes() {
-  local shares=$(($(own_processors | wc -l) / PROCESSORS_OF_A_LANE)) share jobs=() status=0
-  ((shares <= ${#LANES[@]})) || shares=${#LANES[@]}
-  if ((shares < 2)) || ! command -v taskset >/dev/null; then
-    run_share_of_lanes 0 1
-    return
-  fi
-  echo "dev: testing in $shares lanes; follow them in target/lane-*.log"
-  for ((share = 0; share < shares; share++)); do
-    run_share_of_lanes $share $shares >"$root/target/lane-$share.log" 2>&1 &
-    jobs+=($!)
-  done
-  for ((share = 0; share < shares; share++)); do
-    wait "${jobs[share]}" || status=1
-    cat "$root/target/lane-$share.log"
-  done
+  local lanes=$(($(processor_count) / PROCESSORS_OF_A_LANE)) lane started=() status=0
+  if ((lanes < 2)) || ! command -v taskset >/dev/null; then lanes=1; fi
+  rm -rf "$LOGS" && mkdir -p "$LOGS"
+  echo "dev: testing in $lanes lanes; follow them in ${LOGS#"$root"/}"
+  for ((lane = 0; lane < lanes; lane++)); do start run_lane $lane $lanes; done
+  for lane in "${started[@]}"; do wait "$lane" || status=1; done
+  echo "dev: the slowest classes, in seconds:"
+  sed -n 's/.*Time elapsed: \([0-9]*\).* -- in io.refloat./\1 /p' "$LOGS"/*.log | sort -rn | sed -n 1,20p
   return $status
 }
 
-# With a number, only that lane; the release is tried with the first.
+# With a name, only that suite.
 test_everything() {
+  local suite=${1:-} archive installing
+  if [[ " ${SUITES[*]} fast  " != *" $suite "* ]]; then
+    echo "dev: there is no suite '$suite'; there are fast ${SUITES[*]}" >&2
+    exit 2
+  fi
   check_planted
-  scripts/install-bigtable-clients & # mostly waits for downloads, so the build goes on beside it
-  local installing=$!
-  lint
-  maven --threads 4 package -DskipTests
+  # It mostly waits for downloads, so the build goes on beside it.
+  if [[ ${suite:-rest} == rest ]]; then scripts/install-bigtable-clients; fi &
+  installing=$!
+  maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing
-  maven --quiet "${JARS[@]}" # so that the lanes find them all made, and write none
-  if (($# == 1)); then run_lane "$1"; else run_lanes; fi
-  if [[ ${1:-0} == 0 ]]; then scripts/test-release.sh "$(./dev release)"; fi
+  if [[ ${suite:-static} == static ]]; then archive=$(./dev release); fi
+  if [[ $suite ]]; then run_suite "$suite"; else run_lanes; fi
 }
