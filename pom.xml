@@ -280,6 +280,10 @@
           <version>3.11.0</version>
         </plugin>
         <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.2.0</version>
+        </plugin>
+        <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
         </plugin>
@@ -370,6 +374,16 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- ./dev client. It has a folder of its own, so that it may run beside tests. -->
+      <id>client</id>
+      <modules>
+        <module>clients/client-shaded</module>
+      </modules>
+      <build>
+        <directory>${project.basedir}/target/client</directory>
+      </build>
+    </profile>
     <profile>
       <!-- ./dev lint. These checks make compiling several times slower, so other builds leave them
            out. They have a folder of their own, where no unchecked class can pass for checked. -->

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Takes a release archive, and uses it as someone would who has a JDK and no Maven, git or sources.
+# Takes a release archive and the shaded client, and uses them as someone would who has a JDK and no
+# Maven, git or sources.
 set -euo pipefail
 shopt -s extglob
-source "$(dirname "$0")/jdk.sh"
-archive=$1
+root=$(readlink -f "$(dirname "$0")/..")
+source "$root/scripts/jdk.sh"
+archive=$1 shaded_client=$2
 scratch=$(mktemp -d)
 home="$scratch/moved here"
 
@@ -41,6 +43,13 @@ refloat cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 --catal
 refloat table create greetings --family f >/dev/null
 refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
+
+# HBase's jars, with their old protobuf, come first.
+sed 's/import com.google/import io.refloat.shaded.com.google/' "$root/examples/Hello.java" >Hello.java
+coordinators=$(refloat cluster up | sed -n 's/.*[Cc]oordinators[: ]* \([^ ]*:[0-9]*\).*/\1/p')
+[[ $("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  -cp "$root/clients/gateway/target/clients/hbase/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
+  fail "the shaded client does not work beside HBase's"
 refloat cluster down >/dev/null
 
 # The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.

@@ -40,6 +40,11 @@ start_simulated() {
   start_tests "$1" "$(packages shard server client)$2"
 }
 
+try_release() {
+  build_client package && scripts/test-release.sh "$archive" \
+    "$root"/clients/client-shaded/target/client/refloat-client-shaded-*.jar
+}
+
 run_suite() {
   local started=() process status=0
   case $1 in
@@ -58,7 +63,7 @@ run_suite() {
       ;;
     static)
       start lint
-      start scripts/test-release.sh "$archive"
+      start try_release
       ;;
   esac
   for process in "${started[@]}"; do wait "$process" || status=1; done
@@ -114,7 +119,7 @@ test_everything() {
   fi
   check_planted
   # It mostly waits for downloads, so the build goes on beside it.
-  if [[ ${suite:-rest} == rest ]]; then scripts/install-bigtable-clients; fi &
+  if [[ ${suite:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients; fi &
   installing=$!
   maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing
