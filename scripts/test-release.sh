@@ -46,7 +46,7 @@ refloat put greetings row f:q 'grüß dich' >/dev/null
 
 # HBase's jars, with their old protobuf, come first.
 sed 's/import com.google/import io.refloat.shaded.com.google/' "$root/examples/Hello.java" >Hello.java
-coordinators=$(refloat cluster up | sed -n 's/.*[Cc]oordinators[: ]* \([^ ]*:[0-9]*\).*/\1/p')
+coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 [[ $("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
   -cp "$root/clients/gateway/target/clients/hbase/*:$shaded_client" Hello.java "$coordinators") == *'host-2 0.12'* ]] ||
   fail "the shaded client does not work beside HBase's"
