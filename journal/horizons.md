@@ -73,3 +73,15 @@ A shard that stays offline from the upgrade until after a step back has only the
 
 `HorizonsTest` takes one shard through each kind of hand-over while its clock goes back. `AnyClocksRun`, in every seed of the simulation, lets any number of clocks stop, leap, run fast or be set back,
 and then at once moves, splits, merges or recovers the shards, or restarts everything. Its verdict uses no clock. `ColdStartRun` no longer excuses a cell that comes back under a wrong majority.
+
+| run | result |
+|---|---|
+| `AnyClocksRun` against `eca08f7b`, 100 seeds from 7302000 | A cell came back in 59 |
+| The same with horizons (`drill simulation --only expiry`), 400 seeds from 7302000 | In none |
+| The planted bug `hide-before-logging`: a read does not wait for its horizon | Caught at seed 51. It takes a crash between the answer and the append, and an heir whose time is behind |
+| The planted bug `horizons-forgotten-in-files` | Caught at seed 1 |
+| 300 wide seeds (100 from 7301000, 200 from 7304000), and 150 plain ones from 7303000 | All passed |
+| C95's seed 4100637 | Passed, which proves little, since any change gives a seed another schedule |
+| `drill chaos --minutes 2` with real processes, seed 1058113112 | Passed |
+
+The cost to reads that need a horizon has not been timed.
