@@ -14,6 +14,8 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,16 +23,31 @@ import org.slf4j.LoggerFactory;
  * Keeps clusters apart. Addresses are used again, and the names of nodes and the numbers of shards
  * and incarnations are the same in every cluster, so a stranger's answer would be believed. Each
  * call therefore names its caller's cluster in a header, and any other cluster's process refuses
- * it. This guards against slips, and not against an attacker.
+ * it. Another header has the caller's {@link PeerVersion}, which keeps builds apart that must not
+ * mix. This guards against slips, and not against an attacker.
  */
 final class ClusterGuard implements ServerInterceptor {
   private static final Logger log = LoggerFactory.getLogger(ClusterGuard.class);
-  private static final Metadata.Key<String> CLUSTER =
-      Metadata.Key.of("refloat-cluster", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> CLUSTER = key("refloat-cluster");
+  private static final Metadata.Key<String> VERSIONS = key("refloat-versions");
+
+  /**
+   * A node of a build without versions would ignore them, and every field that it does not know.
+   * But it refuses a caller of another cluster. So a caller that states its versions puts {@link
+   * #NO_CLUSTER} where such a node looks, and its cluster here.
+   */
+  private static final Metadata.Key<String> VERSIONED_CLUSTER = key("refloat-versioned-cluster");
+
+  private static final String NO_CLUSTER = "-1";
 
   private final ClusterBinding binding = new ClusterBinding();
+  private final VersionGate version;
   private volatile boolean closedUntilBound;
   private volatile long lastRefused = ClusterBinding.UNKNOWN;
+
+  ClusterGuard(VersionGate version) {
+    this.version = version;
+  }
 
   void bindTo(long clusterId) {
     binding.bindTo(clusterId);
@@ -47,12 +64,18 @@ final class ClusterGuard implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    long callers = idIn(headers);
+    long callers = idIn(headers, headers.containsKey(VERSIONS) ? VERSIONED_CLUSTER : CLUSTER);
     long own = binding.id();
     if (callers == ClusterBinding.UNKNOWN
         || callers == own
         || (own == ClusterBinding.UNKNOWN && !closedUntilBound)) {
-      return next.startCall(call, headers);
+      return PeerVersion.of(version)
+          .objectionTo(
+              PeerVersion.parse(headers.get(VERSIONS)),
+              call.getMethodDescriptor().getFullMethodName())
+          // With no trailer of a cluster, a build without versions shows this text to its user.
+          .map(why -> refuse(call, Status.FAILED_PRECONDITION.withDescription(why), new Metadata()))
+          .orElseGet(() -> next.startCall(call, headers));
     }
     if (own != ClusterBinding.UNKNOWN && callers != lastRefused) {
       lastRefused = callers;
@@ -64,9 +87,15 @@ final class ClusterGuard implements ServerInterceptor {
     }
     var trailers = new Metadata();
     trailers.put(CLUSTER, Long.toString(own));
-    call.close(
+    return refuse(
+        call,
         Status.PERMISSION_DENIED.withDescription("this process is not of cluster " + callers),
         trailers);
+  }
+
+  private <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, Status why, Metadata trailers) {
+    trailers.put(VERSIONS, PeerVersion.of(version).toHeader());
+    call.close(why, trailers);
     return new ServerCall.Listener<>() {};
   }
 
@@ -75,15 +104,19 @@ final class ClusterGuard implements ServerInterceptor {
     return new Caller(peer);
   }
 
-  private static long idIn(Metadata metadata) {
-    String text = metadata.get(CLUSTER);
+  private static Metadata.Key<String> key(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  private static long idIn(Metadata metadata, Metadata.Key<String> key) {
+    String text = metadata.get(key);
     Long id = text == null ? null : Longs.tryParse(text);
     return id == null ? ClusterBinding.UNKNOWN : id;
   }
 
   private final class Caller implements ClientInterceptor {
     private final Address peer;
-    private volatile long lastComplainedOf = ClusterBinding.UNKNOWN;
+    private volatile String lastComplaint = "";
 
     Caller(Address peer) {
       this.peer = peer;
@@ -95,9 +128,9 @@ final class ClusterGuard implements ServerInterceptor {
       return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
         @Override
         public void start(Listener<R> listener, Metadata headers) {
-          if (binding.id() != ClusterBinding.UNKNOWN) {
-            headers.put(CLUSTER, Long.toString(binding.id()));
-          }
+          headers.put(CLUSTER, NO_CLUSTER);
+          headers.put(VERSIONED_CLUSTER, Long.toString(binding.id()));
+          headers.put(VERSIONS, PeerVersion.of(version).toHeader());
           super.start(explaining(listener), headers);
         }
       };
@@ -107,19 +140,39 @@ final class ClusterGuard implements ServerInterceptor {
       return new SimpleForwardingClientCallListener<>(listener) {
         @Override
         public void onClose(Status status, Metadata trailers) {
-          boolean refused = !status.isOk() && trailers.containsKey(CLUSTER);
-          super.onClose(refused ? refusalBy(idIn(trailers)) : status, trailers);
+          super.onClose(status.isOk() ? status : explain(status, trailers), trailers);
         }
       };
     }
 
-    private Status refusalBy(long theirs) {
-      var refusal = new WrongClusterException(peer, theirs, binding.id());
-      if (theirs != ClusterBinding.UNKNOWN && theirs != lastComplainedOf) {
-        lastComplainedOf = theirs;
-        log.warn("{}", refusal.getMessage());
+    private Status explain(Status failure, Metadata trailers) {
+      if (!trailers.containsKey(CLUSTER)) {
+        return trailers.containsKey(VERSIONS)
+            ? mismatch(String.valueOf(failure.getDescription()))
+            : failure;
       }
-      return refusal.toStatus();
+      if (!trailers.containsKey(VERSIONS)) {
+        return mismatch(
+            "that node is too old: it runs a build from before cluster version "
+                + ClusterVersion.ROLLING_UPGRADES
+                + ". Stop every node, and start them all with a newer one (see docs/upgrading.md)");
+      }
+      long theirs = idIn(trailers, CLUSTER);
+      Status refusal = new WrongClusterException(peer, theirs, binding.id()).toStatus();
+      return theirs == ClusterBinding.UNKNOWN ? refusal : complainOnce(refusal);
+    }
+
+    private Status mismatch(String objection) {
+      return complainOnce(new VersionMismatchException(peer, objection).toStatus());
+    }
+
+    private Status complainOnce(Status refusal) {
+      String complaint = String.valueOf(refusal.getDescription());
+      if (!complaint.equals(lastComplaint)) {
+        lastComplaint = complaint;
+        log.warn("{}", complaint);
+      }
+      return refusal;
     }
   }
 }

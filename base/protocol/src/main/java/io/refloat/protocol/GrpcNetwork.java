@@ -30,6 +30,8 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.paths.PeerPaths;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.ProcessCredentials;
@@ -63,7 +65,8 @@ public final class GrpcNetwork implements Network {
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final Optional<TlsCredentials> tls;
   private final Metrics metrics;
-  private final ClusterGuard guard = new ClusterGuard();
+  private final VersionGate version;
+  private final ClusterGuard guard;
   private final PeerPaths paths;
   private volatile Set<Address> controlPeers = Set.of();
   private volatile boolean portHasOwnLoops;
@@ -76,6 +79,13 @@ public final class GrpcNetwork implements Network {
 
   /** With credentials every connection, in or out, is mutual TLS, and roles are enforced. */
   public GrpcNetwork(Optional<TlsCredentials> tls, Metrics metrics) {
+    this(tls, metrics, VersionRange.OF_THIS_BUILD);
+  }
+
+  /** The same for a process that supports other cluster versions than this build does. */
+  public GrpcNetwork(Optional<TlsCredentials> tls, Metrics metrics, VersionRange supported) {
+    this.version = new VersionGate(supported);
+    this.guard = new ClusterGuard(version);
     this.tls = tls;
     this.metrics = metrics;
     paths = new PeerPaths(this::openChannel, Timeouts.DEFAULT, metrics);
@@ -287,6 +297,11 @@ public final class GrpcNetwork implements Network {
   @Override
   public long cluster() {
     return guard.cluster();
+  }
+
+  @Override
+  public VersionGate version() {
+    return version;
   }
 
   @Override

@@ -4,6 +4,8 @@ import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,15 @@ public interface Network extends AutoCloseable {
   /** The cluster that it is bound to, or {@link ClusterBinding#UNKNOWN}. */
   default long cluster() {
     return ClusterBinding.UNKNOWN;
+  }
+
+  /**
+   * The cluster versions that this process supports, and the one that it knows to be active. A call
+   * between builds that must not mix fails with a {@link VersionMismatchException}. A network that
+   * wraps another must pass this on.
+   */
+  default VersionGate version() {
+    return new VersionGate(VersionRange.OF_THIS_BUILD);
   }
 
   /** Until {@link #bindTo}, refuses the calls of every process that is bound. */

@@ -15,6 +15,7 @@ import io.refloat.protocol.admin.CheckRequest;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.GetUpgradeStatusRequest;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
@@ -28,6 +29,7 @@ import io.refloat.protocol.admin.ShardSize;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
+import io.refloat.protocol.admin.UpgradeStatus;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -209,6 +211,16 @@ public final class Admin {
       request.setFromKey(page.getNextKey());
     } while (!request.getFromKey().isEmpty());
     return all;
+  }
+
+  /** Asks every node which cluster versions it supports, and says what finalizing would do. */
+  public UpgradeStatus upgradeStatus() {
+    return ask(AdminGrpc.getGetUpgradeStatusMethod(), GetUpgradeStatusRequest.getDefaultInstance());
+  }
+
+  /** Runs {@link OperationRequest#finalizeUpgrade}. */
+  public Operation finalizeUpgrade() {
+    return run(OperationRequest.finalizeUpgrade());
   }
 
   public ClusterStatus status() {

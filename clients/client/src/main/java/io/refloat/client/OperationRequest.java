@@ -8,6 +8,7 @@ import io.refloat.protocol.admin.CompactTable;
 import io.refloat.protocol.admin.CreateTable;
 import io.refloat.protocol.admin.DrainServer;
 import io.refloat.protocol.admin.DropTable;
+import io.refloat.protocol.admin.FinalizeUpgrade;
 import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.HoldTable;
 import io.refloat.protocol.admin.MergeShards;
@@ -150,6 +151,15 @@ public final class OperationRequest {
         SubmitRequest.newBuilder()
             .setSwitchAutomation(
                 SwitchAutomation.newBuilder().setAutomation(automation).setOn(on)));
+  }
+
+  /**
+   * Activates the newest cluster version that the nodes support, after which no older build can
+   * return. It is refused while only some support it, and succeeds if there is nothing to do.
+   */
+  public static OperationRequest finalizeUpgrade() {
+    return new OperationRequest(
+        SubmitRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()));
   }
 
   /** Rolls back unless it has reached its commit point this long after it was accepted. */

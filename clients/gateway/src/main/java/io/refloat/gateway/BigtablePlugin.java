@@ -17,10 +17,12 @@ import io.refloat.gateway.reverse.BigtableTransport;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.gateway.DescribeReply;
 import io.refloat.protocol.gateway.GatewayGrpc;
 import io.refloat.protocol.gateway.GatewayPlugin;
+import io.refloat.protocol.version.VersionsGrpc;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -43,6 +45,8 @@ public final class BigtablePlugin implements GatewayPlugin {
     var self = DescribeReply.newBuilder().setName(settings.name()).setRack(settings.rack()).build();
     calls.addUnary(
         GatewayGrpc.getDescribeMethod(), (_, _) -> self.toBuilder().setReady(ready.get()).build());
+    calls.addUnary(
+        VersionsGrpc.getGetVersionMethod(), (_, _) -> NodeVersions.of(network.version()));
     environment.metrics().readiness(ready::get);
     Network.Listener port =
         network.listenForForeignCallers(

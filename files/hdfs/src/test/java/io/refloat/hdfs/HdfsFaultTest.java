@@ -263,14 +263,28 @@ class HdfsFaultTest {
 
   @Test
   void aStoreOfAnotherFormatIsRefused() throws IOException {
-    tree.delete(folder + "/cluster/format-4");
+    tree.delete(folder + "/cluster/format-5");
     try (SharedStorage later = hdfs.connect(folder)) {
       assertThat(catchThrowable(() -> later.fenceLog(LOG)))
-          .hasMessageContaining("has format 1, and this version of Refloat reads only format 4");
-      tree.mkdir(folder + "/cluster/format-5");
-      assertThat(catchThrowable(later::probe)).hasMessageContaining("has format 5");
+          .hasMessageContaining(
+              "has format 1, and this version of Refloat reads only formats 4 and 5");
+      tree.mkdir(folder + "/cluster/format-6");
+      assertThat(catchThrowable(later::probe)).hasMessageContaining("has format 6");
     }
     assertThat(append(0).join()).isEqualTo(1);
+  }
+
+  @Test
+  void aStoreOfTheOldestFormatIsReadAndBarredToItsBuild() throws IOException {
+    assertThat(storage.advanceGeneration("counter", 0)).isTrue();
+    tree.delete(folder + "/cluster/format-5");
+    tree.mkdir(folder + "/cluster/format-4");
+
+    try (SharedStorage later = hdfs.connect(folder)) {
+      assertThat(later.generation("counter")).isEqualTo(1);
+    }
+    assertThat(tree.stat(folder + "/cluster/format-4")).isEmpty();
+    assertThat(tree.stat(folder + "/cluster/format-5")).isPresent();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.refloat.storage;
 
+import io.refloat.environment.ClusterVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -157,6 +158,14 @@ public interface SharedStorage extends AutoCloseable {
    * answers as they come, on any thread. Never blocks. Storage that cannot tell gives none.
    */
   default void readClocks(Consumer<ClockReading> each) {}
+
+  /** Every node that is or may again be part of it. Storage that is not Refloat's own has none. */
+  default List<StorageNode> nodes() {
+    return List.of();
+  }
+
+  /** Records durably that {@code version} is active, which its {@link #nodes} then soon learn. */
+  default void activate(ClusterVersion version) {}
 
   /** Lets go of this client's resources. What it has stored stays. */
   @Override

@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.VersionGate;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.runner.Runner;
@@ -17,11 +18,14 @@ import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.JoinReply;
+import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.storage.SharedStorage;
@@ -30,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +52,8 @@ public final class Coordinator implements AutoCloseable {
   private final KnownCoordinators known;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
   private final SharedStorage storage;
+  private final VersionGate version;
+  private final CompletableFuture<@Nullable Void> unfit = new CompletableFuture<>();
   private volatile boolean hasHeardAServer;
 
   /**
@@ -68,6 +75,7 @@ public final class Coordinator implements AutoCloseable {
       SharedStorage storage) {
     this.settings = settings;
     this.storage = storage;
+    version = network.version();
     seekers = new LocateWaiters(environment);
     starvation = new PauseMonitor(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
@@ -75,7 +83,7 @@ public final class Coordinator implements AutoCloseable {
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
     // a second one started by mistake fails here without having deposed the first.
     var started = new CompletableFuture<Runner<ClusterState, ClusterChange, Effect>>();
-    listener = network.listen(settings.listen(), routes(started));
+    listener = network.listen(settings.listen(), NodeVersions.addTo(routes(started), version));
     Address address =
         settings.advertised().port() == 0 ? listener.address() : settings.advertised();
     var identity = KnownCoordinators.identity(settings.name(), settings.rack(), address);
@@ -84,7 +92,7 @@ public final class Coordinator implements AutoCloseable {
         Runner.start(
             environment,
             storage,
-            new ClusterDomain(),
+            new ClusterDomain(version.supported()),
             engine ->
                 lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
             settings.log(address));
@@ -134,7 +142,7 @@ public final class Coordinator implements AutoCloseable {
 
   /** Completes after {@link #close}, and fails if it had to stop, as for a damaged log. */
   public CompletableFuture<@Nullable Void> stopped() {
-    return runner.stopped();
+    return unfit.applyToEither(runner.stopped(), _ -> null);
   }
 
   /** Hands over to a standby, if this one is active. */
@@ -167,9 +175,15 @@ public final class Coordinator implements AutoCloseable {
       Term term, CompletableFuture<Runner<ClusterState, ClusterChange, Effect>> started) {
     term.network().bindTo(storage.clusterId());
     started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
+    Consumer<String> stop =
+        why -> {
+          leadership.set(null);
+          unfit.completeExceptionally(new IllegalStateException(why));
+          environment.start("resign", () -> started.join().close());
+        };
     var next =
         new CoordinatorLeader(
-            term, settings, known::clocks, known::all, () -> leadership.set(null));
+            term, settings, known::clocks, known::all, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }
@@ -193,9 +207,10 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
     add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
     add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
+    add(routes, AdminGrpc.getGetUpgradeStatusMethod(), (to, _) -> to.versions.take());
     add(routes, AdminGrpc.getListLossesMethod(), (to, ask) -> to.checks.listLosses(ask));
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
-    add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
+    add(routes, MembershipGrpc.getJoinMethod(), this::join);
     add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
     add(routes, MembershipGrpc.getWitnessMethod(), (to, it) -> to.membership.witness(it));
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
@@ -209,7 +224,20 @@ public final class Coordinator implements AutoCloseable {
   private CompletableFuture<HeartbeatReply> heartbeat(
       CoordinatorLeader to, HeartbeatRequest request) {
     hasHeardAServer = true;
-    return to.membership.heartbeat(request);
+    return to.membership
+        .heartbeat(request)
+        .thenApply(reply -> reply.toBuilder().setClusterVersion(activeVersion()).build());
+  }
+
+  private CompletableFuture<JoinReply> join(CoordinatorLeader to, JoinRequest request) {
+    return to.membership
+        .join(request)
+        .thenApply(reply -> reply.toBuilder().setClusterVersion(activeVersion()).build());
+  }
+
+  /** From the gate, since the state may hold one that is not durable yet. */
+  private int activeVersion() {
+    return version.activeAtLeast().number();
   }
 
   /** Adds a route that only the active coordinator answers. */

@@ -29,6 +29,8 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.coordinator.upgrade.VersionAnnouncer;
+import io.refloat.coordinator.upgrade.VersionSurvey;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
@@ -37,7 +39,9 @@ import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.storage.ClockReading;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -47,6 +51,8 @@ import java.util.function.Supplier;
 final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Effect> {
   private final Term term;
   private final Runnable onEnd;
+  private final Consumer<String> stop;
+  private final VersionAnnouncer announcer;
   private final ReportedLoads loads = new ReportedLoads();
   private final OutageRecorder outages;
   private final CoordinatorRoster roster;
@@ -62,6 +68,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final MembershipService membership;
   final AdminService admin;
   final MapService maps;
+  final VersionSurvey versions;
   final CheckService checks;
   final InspectionService inspection;
 
@@ -70,7 +77,11 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       CoordinatorSettings settings,
       Supplier<List<ClockReading>> coordinatorsClocks,
       Supplier<List<CoordinatorStatus>> coordinators,
+      Consumer<String> stop,
       Runnable onEnd) {
+    versions = new VersionSurvey(term, coordinators);
+    this.stop = stop;
+    announcer = new VersionAnnouncer(term, versions);
     this.term = term;
     this.onEnd = onEnd;
     var detector = new FailureDetector(term.timeouts(), term.nanos());
@@ -94,7 +105,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     deadLogs = new WalFencer(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
     checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
-    admin = new AdminService(term.engine(), term.storage(), loads, detector, balancer, checks);
+    admin =
+        new AdminService(
+            term.engine(), term.storage(), loads, detector, balancer, checks, versions);
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
     maps = new MapService(term.engine(), term.environment());
   }
@@ -102,6 +115,11 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   /** Carries on from the state, as if all that is unsettled in it had just changed. */
   @Override
   public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    Optional<String> mismatch = announcer.begin(transaction);
+    if (mismatch.isPresent()) {
+      stop.accept(mismatch.get());
+      return;
+    }
     ClusterState state = transaction.state();
     time.begin(transaction);
     state.observe(this::touched);
@@ -150,6 +168,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.SalvageLog order -> deadLogs.salvage(order);
         case Effect.SpreadSchema(var table, _) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
+        case Effect.AnnounceVersion(var version) -> announcer.announce(version);
         case Effect.Start(var call) -> call.run();
       }
     }

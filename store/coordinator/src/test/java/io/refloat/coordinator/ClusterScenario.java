@@ -22,6 +22,7 @@ import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.WorldStorage;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.Procedure;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,13 +109,9 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
       Engine<ClusterState, ClusterChange, Effect> next) {
     engine = next;
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var term = new Term(next, outside, outside, storage, settings.timeouts());
     leadership =
-        new CoordinatorLeader(
-            new Term(next, outside, outside, storage, settings.timeouts()),
-            settings,
-            List::of,
-            List::of,
-            () -> {});
+        new CoordinatorLeader(term, settings, List::of, List::of, Assertions::fail, () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);
     return leadership;
@@ -169,6 +167,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     checkSound(state);
     assertThat(state.tables()).extracting(TableState::name).containsExactly("t");
     assertThat(state.directives().drains()).isEmpty();
+    assertThat(state.version().active()).isEqualTo(ClusterVersion.ROLLING_UPGRADES);
     assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
     Map<String, String> layout = layout(state, "t");
     assertThat(layout).containsOnlyKeys("", "g", "p");

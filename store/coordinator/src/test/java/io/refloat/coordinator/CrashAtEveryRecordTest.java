@@ -12,6 +12,7 @@ import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.FamilyAlteration;
+import io.refloat.coordinator.operations.FinalizeUpgrade;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
@@ -22,7 +23,9 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.coordinator.world.StandIn;
+import io.refloat.environment.VersionRange;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
 import io.refloat.protocol.table.Granularity;
@@ -39,6 +42,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * the cases.
  */
 class CrashAtEveryRecordTest {
+  private static final VersionRange BUILD = VersionRange.of(5, 6);
+
   @ParameterizedTest
   @EnumSource(names = {"CANCEL", "S1_DIES"})
   void aCreateEndsWholeOrUndone(Trouble trouble) {
@@ -68,6 +73,18 @@ class CrashAtEveryRecordTest {
               .filteredOn(StandIn::canLog)
               .allMatch(server -> server.schemaVersion(table.id()) == 2);
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void anUpgradeEndsAnnouncedOrUndone(Trouble trouble) {
+    Report report =
+        check(
+            new FinalizeUpgrade(BUILD.newest(), ""),
+            trouble,
+            (_, state) ->
+                assertThat(state.version()).isEqualTo(new VersionRecord(BUILD.newest(), true)));
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);
   }
 
   @ParameterizedTest
@@ -176,8 +193,9 @@ class CrashAtEveryRecordTest {
    */
   private static Report underBothTimings(
       Supplier<ClusterScenario> scenarios, boolean undoneOnlyIfSeen) {
-    Report unseen = CrashHarness.check(new ClusterDomain(), () -> scenarios.get().fencingAtOnce());
-    Report seen = CrashHarness.check(new ClusterDomain(), scenarios);
+    Report unseen =
+        CrashHarness.check(new ClusterDomain(BUILD), () -> scenarios.get().fencingAtOnce());
+    Report seen = CrashHarness.check(new ClusterDomain(BUILD), scenarios);
     assertThat(List.of(unseen, seen)).allMatch(report -> report.completed() > 0);
     assertThat(unseen.rolledBack() > 0)
         .as("whether any run rolls back when recoveries are missed")

@@ -47,6 +47,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -166,6 +167,7 @@ class LargeClusterTest {
         settings,
         List::of,
         List::of,
+        Assertions::fail,
         () -> {});
   }
 

@@ -131,7 +131,13 @@ final class Incarnation {
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =
         new ServerHeartbeats(
-            number, process.coordinator(), host, shards, probe, settings.timeouts());
+            number,
+            process.coordinator(),
+            host,
+            shards,
+            probe,
+            process.network().version(),
+            settings.timeouts());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.environment.Backoff;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
@@ -127,6 +128,7 @@ final class Incarnations {
                 .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
                 .get();
         process.clock().adjust(sentNanos, reply.getTime());
+        process.network().version().learn(new ClusterVersion(reply.getClusterVersion()));
         return reply.getIncarnation();
       } catch (ExecutionException | StorageException e) {
         if (Integer.bitCount(failures) == 1) {

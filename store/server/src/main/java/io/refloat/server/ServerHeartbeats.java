@@ -2,8 +2,10 @@ package io.refloat.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -29,6 +31,7 @@ final class ServerHeartbeats {
   private final HostingContext host;
   private final HostedShards shards;
   private final StorageProbe probe;
+  private final VersionGate version;
   private final Environment environment;
   private final Timeouts timeouts;
   private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
@@ -41,7 +44,9 @@ final class ServerHeartbeats {
       HostingContext host,
       HostedShards shards,
       StorageProbe probe,
+      VersionGate version,
       Timeouts timeouts) {
+    this.version = version;
     this.incarnation = incarnation;
     this.coordinator = coordinator;
     this.host = host;
@@ -87,11 +92,19 @@ final class ServerHeartbeats {
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");
                 }
+                follow(new ClusterVersion(reply.getClusterVersion()));
                 answeredNanos = environment.nanos();
               });
       long asleepNanos = environment.nanos();
       environment.sleep(timeouts.heartbeat());
       overslept = environment.since(asleepNanos).minus(timeouts.heartbeat());
+    }
+  }
+
+  /** A server of an older build may have joined just as an upgrade was being finalized. */
+  private void follow(ClusterVersion active) {
+    if (!version.learn(active) && active.isAfter(version.supported().newest())) {
+      host.lifetime().end(version.supported().mismatch("this server", active));
     }
   }
 

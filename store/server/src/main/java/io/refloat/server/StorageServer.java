@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
@@ -44,6 +45,7 @@ public final class StorageServer implements AutoCloseable {
     new DataService(this::desk, witnesses, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
+    NodeVersions.addTo(routes, process.network().version());
     listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());
     witnesses.watch();

@@ -2,34 +2,36 @@ package io.refloat.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.fileservice.folder.FolderFormat;
+import io.refloat.environment.ClusterVersion;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Ties {@link FolderFormat#CURRENT} to the bytes that the real encoders make of some samples. */
+/** Ties {@link ClusterVersion#NEWEST} to the bytes that the real encoders make of some samples. */
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               3, c7de1486",
-    "BLOCK,              3, ca66ba06",
-    "SORTED_FILE,        3, 066fd1d9",
-    "DEDUP_TABLE,        3, e8264628",
-    "MANIFEST,           3, 9c999c05",
-    "LOCATOR,            3, 4d92a657",
-    "FRAMES,             3, cdf6962c",
-    "CATALOG_COMMAND,    3, 3d9955fe",
-    "CATALOG_SNAPSHOT,   3, 009c228e",
-    "PROCEDURE_LOG,      3, 69901d99",
-    "PROCEDURE_SNAPSHOT, 3, 49738500",
+    "EDIT,               5, c7de1486",
+    "BLOCK,              5, ca66ba06",
+    "SORTED_FILE,        5, 066fd1d9",
+    "DEDUP_TABLE,        5, e8264628",
+    "MANIFEST,           5, 9c999c05",
+    "LOCATOR,            5, 4d92a657",
+    "FRAMES,             5, cdf6962c",
+    "CATALOG_COMMAND,    5, 3d9955fe",
+    "CATALOG_SNAPSHOT,   5, 009c228e",
+    "PROCEDURE_LOG,      5, 69901d99",
+    "PROCEDURE_SNAPSHOT, 5, c5bb5baf",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
     var found = new CRC32C();
     stored.create().seeds().forEach(found::update);
 
-    assertThat("%d, %08x".formatted(FolderFormat.CURRENT, found.getValue()))
-        .as("%s: if its encoding has changed, and not just its samples, raise the number", stored)
+    assertThat("%d, %08x".formatted(ClusterVersion.NEWEST.number(), found.getValue()))
+        .as(
+            "%s: if its encoding has changed, and not just its samples, add a cluster version (docs/upgrading.md)",
+            stored)
         .isEqualTo(format + ", " + checksum);
   }
 }

@@ -7,11 +7,15 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.PeerVersion;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.VersionMismatchException;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.DataGrpc;
 import java.net.ConnectException;
@@ -21,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +43,7 @@ final class SimulatedNetwork implements Network {
   private final List<Port> ports = new ArrayList<>();
   private final Map<Object, ClientCall<?, ?>> outgoing = new LinkedHashMap<>();
   private final ClusterBinding binding = new ClusterBinding();
+  private VersionGate version = new VersionGate(VersionRange.OF_THIS_BUILD);
 
   SimulatedNetwork(SimulatedNode node, Scheduler scheduler, Links links) {
     this.node = node;
@@ -128,6 +134,15 @@ final class SimulatedNetwork implements Network {
         witnesses.isEmpty() ? Opinion.UNKNOWN : Opinion.REFUSED);
   }
 
+  void support(VersionRange supported) {
+    version = new VersionGate(supported);
+  }
+
+  @Override
+  public VersionGate version() {
+    return version;
+  }
+
   @Override
   public void bindTo(long clusterId) {
     binding.bindTo(clusterId);
@@ -151,6 +166,7 @@ final class SimulatedNetwork implements Network {
     private final Q request;
     private final CompletableFuture<R> reply;
     private final long cluster = binding.id();
+    private final PeerVersion callersVersion = PeerVersion.of(version);
 
     Delivery(Address to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
       this.to = to;
@@ -232,6 +248,13 @@ final class SimulatedNetwork implements Network {
       if (binding.isForeign(delivery.cluster)) {
         delivery.fail(
             new WrongClusterException(address, binding.id(), delivery.cluster).toStatus());
+        return;
+      }
+      Optional<String> objection =
+          PeerVersion.of(version)
+              .objectionTo(delivery.callersVersion, delivery.method.getFullMethodName());
+      if (objection.isPresent()) {
+        delivery.fail(new VersionMismatchException(address, objection.get()).toStatus());
         return;
       }
       for (Routes.Route<?, ?> route : routes.all()) {

@@ -1,6 +1,7 @@
 package io.refloat.simulation;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Network;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +45,12 @@ public final class SimulatedNode implements Environment {
 
   public String host() {
     return host;
+  }
+
+  /** Makes this a process of another build. Called before anything runs on it. */
+  public SimulatedNode supporting(VersionRange versions) {
+    network.support(versions);
+    return this;
   }
 
   /** This process's end of the network. */

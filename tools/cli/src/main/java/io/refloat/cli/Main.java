@@ -27,6 +27,7 @@ import io.refloat.cli.operations.LostCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
 import io.refloat.cli.operations.TableCommand;
+import io.refloat.cli.operations.UpgradeCommand;
 import io.refloat.cli.run.RunCommand;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -58,6 +59,7 @@ public final class Main {
           DrainCommand.class,
           AutoCommand.class,
           OpCommand.class,
+          UpgradeCommand.class,
           CatalogGroupCommand.class,
           RepairCommand.class,
           FileNodesCommand.class,

@@ -7,10 +7,12 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.GetUpgradeStatusRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.UpgradeStatus;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
@@ -19,6 +21,7 @@ import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.GetOverviewRequest;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.inspection.Overview;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +67,12 @@ final class ClusterReader {
 
   ListTablesReply tables() {
     return call(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
+  }
+
+  /** The coordinator waits for silent nodes, so this call must last longer than the others. */
+  UpgradeStatus versions() {
+    var request = GetUpgradeStatusRequest.getDefaultInstance();
+    return call(AdminGrpc.getGetUpgradeStatusMethod(), request, settings.timeouts().call());
   }
 
   Operation operation(long id) {
@@ -142,14 +151,16 @@ final class ClusterReader {
   }
 
   private <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, settings.timeouts().silence());
+  }
+
+  private <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     String active = activeAddress.get();
     if (active.isEmpty()) {
       throw HttpFailure.unavailable("no coordinator is known to have been active yet");
     }
     try {
-      return network
-          .call(Address.parse(active), method, request, settings.timeouts().silence())
-          .join();
+      return network.call(Address.parse(active), method, request, timeout).join();
     } catch (CompletionException e) {
       throw HttpFailure.ofCall(e);
     }

@@ -55,16 +55,19 @@ final class ConsoleApi {
     reads =
         Map.of(
             "/api/overview",
-                new Endpoint(InspectionGrpc.getGetOverviewMethod(), (_, _) -> cluster.overview()),
+            new Endpoint(InspectionGrpc.getGetOverviewMethod(), (_, _) -> cluster.overview()),
             "/api/storage",
-                new Endpoint(CatalogAdminGrpc.getStatusMethod(), (_, _) -> cluster.storage()),
+            new Endpoint(CatalogAdminGrpc.getStatusMethod(), (_, _) -> cluster.storage()),
+            "/api/versions",
+            new Endpoint(AdminGrpc.getGetUpgradeStatusMethod(), (_, _) -> cluster.versions()),
             "/api/tables",
-                new Endpoint(AdminGrpc.getListTablesMethod(), (_, _) -> cluster.tables()),
-            "/api/shards", new Endpoint(InspectionGrpc.getFindShardsMethod(), this::shards),
+            new Endpoint(AdminGrpc.getListTablesMethod(), (_, _) -> cluster.tables()),
+            "/api/shards",
+            new Endpoint(InspectionGrpc.getFindShardsMethod(), this::shards),
             "/api/operations",
-                new Endpoint(AdminGrpc.getListOperationsMethod(), (uri, _) -> operations(uri)),
+            new Endpoint(AdminGrpc.getListOperationsMethod(), (uri, _) -> operations(uri)),
             "/api/operation",
-                new Endpoint(AdminGrpc.getGetOperationMethod(), (uri, _) -> operation(uri)));
+            new Endpoint(AdminGrpc.getGetOperationMethod(), (uri, _) -> operation(uri)));
   }
 
   /** Returns JSON, which all whose roles allow the same request share. */

@@ -11,15 +11,17 @@ import {overviewPage} from './overview.js';
 import {recoveriesPage} from './recoveries.js';
 import {verdict as verdictOn} from './summary.js';
 import {shardsPage, tablesPage} from './tables.js';
+import {versionsPage} from './versions.js';
 import {badge, empty, href, mark, sentence} from './widgets.js';
 
 const STALE_MILLIS = 3000;
 const TYPING_MILLIS = 200;
-const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards'];
+const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards', 'Versions'];
 const PAGES = new Map(
   Object.entries({
     overview: overviewPage,
     recoveries: recoveriesPage,
+    versions: versionsPage,
     operations: operationsPage,
     operation: operationPage,
     tables: tablesPage,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import io.refloat.environment.AddOns;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.security.ProcessCredentials;
 import java.io.File;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class Jvm {
             option ->
                 option.startsWith("-XX:AOTCache=") || option.startsWith("-D" + AddOns.HOME + "="))
         .forEach(command::add);
+    command.add("-D" + NodeVersions.COMMIT_PROPERTY + "=" + NodeVersions.commit());
     ProcessCredentials.folder()
         .ifPresent(tls -> command.add("-D" + ProcessCredentials.PROPERTY + "=" + tls));
     return command;

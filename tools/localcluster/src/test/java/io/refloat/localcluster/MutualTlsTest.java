@@ -272,7 +272,13 @@ class MutualTlsTest {
       return NODE;
     }
     return switch (String.valueOf(method.getBareMethodName())) {
-      case "Locate", "GetStatus", "Status", "ListTables", "GetOperation", "ListOperations" ->
+      case "Locate",
+          "GetStatus",
+          "GetUpgradeStatus",
+          "Status",
+          "ListTables",
+          "GetOperation",
+          "ListOperations" ->
           MONITOR;
       case "WatchMap", "Read", "Scan" -> READ_ONLY;
       case "Write" -> READ_WRITE;

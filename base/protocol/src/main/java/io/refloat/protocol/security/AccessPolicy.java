@@ -14,6 +14,8 @@ public final class AccessPolicy {
       Map.ofEntries(
           entry("refloat.admin.Admin/Locate", MONITOR),
           entry("refloat.admin.Admin/GetStatus", MONITOR),
+          entry("refloat.admin.Admin/GetUpgradeStatus", MONITOR),
+          entry("refloat.version.Versions/GetVersion", MONITOR),
           entry("refloat.admin.Admin/ListTables", MONITOR),
           entry("refloat.admin.Admin/ListShardSizes", READ_ONLY),
           entry("refloat.admin.Admin/GetOperation", MONITOR),

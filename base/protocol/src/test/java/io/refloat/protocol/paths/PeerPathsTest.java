@@ -18,6 +18,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -293,8 +294,11 @@ class PeerPathsTest {
 
   private ManagedChannel channel(Address socket, Address peer) {
     Address to = cut.contains(socket) ? nowhere : rejecting.contains(socket) ? NOBODY : socket;
+    var ofANode = new Metadata();
+    ofANode.put(Metadata.Key.of("refloat-versions", Metadata.ASCII_STRING_MARSHALLER), "5 5");
     return Grpc.newChannelBuilderForAddress(
             to.host(), to.port(), InsecureChannelCredentials.create())
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(ofANode))
         .build();
   }
 }

@@ -2,6 +2,7 @@ package io.refloat.fileservice.catalog;
 
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
@@ -9,6 +10,7 @@ import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.CatalogWire;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Usage;
+import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.copysets.CopysetPlanner;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
@@ -86,6 +88,10 @@ final class CatalogLeader implements AutoCloseable {
 
   int catalogId() {
     return leadership.state().namespace().firstEra();
+  }
+
+  ClusterVersion clusterVersion() {
+    return VersionCounter.versionIn(leadership.state());
   }
 
   MessageLite write(Command.Builder command)

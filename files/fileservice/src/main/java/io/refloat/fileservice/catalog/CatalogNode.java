@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.raft.RaftMember;
 import io.refloat.fileservice.space.Ballast;
@@ -54,7 +55,7 @@ public final class CatalogNode implements AutoCloseable {
           new RaftMember(
               settings.address(),
               settings.members(),
-              openDisk(settings),
+              openDisk(settings, network.version()),
               settings.snapshotEvery(),
               network,
               environment);
@@ -80,9 +81,9 @@ public final class CatalogNode implements AutoCloseable {
     ballast.tend(environment, LEAST_FREE_BYTES);
   }
 
-  private MemberDisk openDisk(CatalogSettings settings) {
+  private MemberDisk openDisk(CatalogSettings settings, VersionGate version) {
     try {
-      var disk = new MemberDisk(settings.directory(), settings.members());
+      var disk = new MemberDisk(settings.directory(), settings.members(), version);
       closers.push(disk::close);
       disk.inspect();
       if (settings.members().size() == 1 && disk.damage().isPresent()) {

@@ -2,6 +2,7 @@ package io.refloat.fileservice.catalog;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.LeaderRoute;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
@@ -9,9 +10,9 @@ import io.refloat.fileservice.catalog.raft.GroupView;
 import io.refloat.fileservice.catalog.raft.RaftMember.Duties;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.CatalogWire;
-import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
@@ -73,6 +74,7 @@ public final class CatalogService {
   }
 
   public void addTo(Routes routes) {
+    NodeVersions.addTo(routes, network.version());
     routes.add(CatalogAdminGrpc.getLocateMethod(), this::locateOnceLeading);
     addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
@@ -200,9 +202,10 @@ public final class CatalogService {
       throw Status.FAILED_PRECONDITION.withDescription(obstacle.get()).asRuntimeException();
     }
     CatalogLeader leader = ready();
+    ClusterVersion known = network.version().activeAtLeast();
     return LocateReply.newBuilder()
         .setTerm(member.term())
-        .setFormat(FolderFormat.CURRENT)
+        .setFormat((leader == null ? known : known.max(leader.clusterVersion())).number())
         .setLeading(leader != null)
         .setCatalog(leader == null ? member.catalogId() : leader.catalogId())
         .setLeader(member.leader().map(Address::toString).orElse(""))

@@ -1,17 +1,23 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.CatalogStatusRequest;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.ClockReading;
 import io.refloat.storage.FencedLog;
@@ -25,6 +31,7 @@ import io.refloat.storage.LostData;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StorageNode;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
@@ -37,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -275,6 +283,29 @@ public final class FileService implements SharedStorage {
   @Override
   public boolean advanceGeneration(String counter, long expected) {
     return names.advanceGeneration(counter, expected, nodes.newId().random());
+  }
+
+  @Override
+  public List<StorageNode> nodes() {
+    var request = CatalogStatusRequest.getDefaultInstance();
+    CatalogStatus status =
+        names.catalog().call(CatalogAdminGrpc.getStatusMethod(), request, names.patience());
+    return Stream.concat(
+            status.getMembersList().stream()
+                .map(
+                    member -> new StorageNode(member.getAddress(), "catalog", member.getAddress())),
+            status.getFileNodesList().stream()
+                .filter(node -> node.getRetirement() != Retirement.RETIRED)
+                .map(node -> new StorageNode(node.getName(), "file-node", node.getAddress())))
+        .toList();
+  }
+
+  @Override
+  public void activate(ClusterVersion version) {
+    long count = generation(VersionCounter.NAME);
+    for (; version.isAfter(VersionCounter.versionAt(count)); count++) {
+      advanceGeneration(VersionCounter.NAME, count); // or somebody else has
+    }
   }
 
   @Override

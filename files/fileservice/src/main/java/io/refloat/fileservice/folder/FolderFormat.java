@@ -3,6 +3,9 @@ package io.refloat.fileservice.folder;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,60 +17,65 @@ import java.util.Arrays;
 import java.util.OptionalInt;
 
 /**
- * The number of the format in which a cluster keeps everything, as a node's folder records it. A
- * build that went on from another's data would fail halfway, and leave what neither can read.
+ * The cluster version that a node's folder records. A build that does not support it must not start
+ * there: it would fail halfway, and leave what no build can read.
  */
 public final class FolderFormat {
-  /**
-   * Raise it with every change to anything that is stored: the catalog's log and snapshot, copies,
-   * the coordinator's log and snapshot, servers' logs, and sorted files.
-   */
-  public static final int CURRENT = 3;
-
   /** Of the builds that recorded none. */
   private static final int UNNUMBERED = 0;
-
-  private static final String IF_LOST =
-      ". If this build did, the file `format` has been lost: copy it from another node's folder";
 
   private static final int BYTES = 2 * Integer.BYTES;
 
   private FolderFormat() {}
 
   /**
-   * Writes nothing. A record that is damaged or cannot be read passes, since a bad disk must not
-   * need a human.
+   * Tells {@code gate} what the folder records, and writes nothing. A record that is damaged or
+   * cannot be read passes, since a bad disk must not need a human.
    *
    * @param used a glob for the names that are made only after {@link #record}
-   * @throws IllegalStateException if the folder holds data of another format
+   * @throws IllegalStateException if this build cannot use the folder
    */
-  public static void require(Path folder, String used) {
-    int found = read(folder, used).orElse(CURRENT);
-    if (found != CURRENT) {
+  public static void require(Path folder, String used, VersionGate gate) {
+    OptionalInt number = read(folder, used);
+    if (number.isEmpty()) {
+      return;
+    }
+    var found = new ClusterVersion(number.getAsInt());
+    if (ClusterVersion.OLDEST_STORED.isAfter(found)) {
       throw new IllegalStateException(
-          refusalOf(folder, found) + (found == UNNUMBERED ? IF_LOST : ""));
+          ("%s holds data of format %s, which must be migrated (see docs/upgrading.md). Nothing was"
+                  + " changed. If no build has changed, the file `format` has been lost: copy it"
+                  + " from another node's folder")
+              .formatted(folder, found));
+    }
+    if (found.isAfter(ClusterVersion.OLDEST_STORED) && !gate.learn(found)) {
+      throw new IllegalStateException(
+          "%s is left unchanged, because %s"
+              .formatted(folder, gate.supported().mismatch("this node", found)));
     }
   }
 
   /** The same for a folder that says what it holds. One that has lost its record passes. */
   public static void requireNoOtherRecord(Path folder) {
     if (Files.exists(fileIn(folder))) {
-      require(folder, "*");
+      require(folder, "*", new VersionGate(VersionRange.OF_THIS_BUILD));
     }
   }
 
-  public static String refusalOf(Object holder, int found) {
-    return ("%s holds data of format %d, and this build reads only format %d. Nothing was changed;"
-            + " start the build that wrote it")
-        .formatted(holder, found, CURRENT);
-  }
-
-  /** Durable once the folder has been synced. */
-  public static void record(Path folder) throws IOException {
+  /**
+   * Records the active version, which bars the builds that lack it. A new file is durable once the
+   * folder has been synced.
+   */
+  public static void record(Path folder, VersionGate gate) throws IOException {
     try (var file = FileChannel.open(fileIn(folder), CREATE, WRITE)) {
-      file.write(ByteBuffer.wrap(encode(CURRENT)));
+      file.write(ByteBuffer.wrap(encode(gate.activeAtLeast().number())));
       file.force(true);
     }
+  }
+
+  /** So that a node need not write at every start, as it could not on a full disk. */
+  public static boolean isRecorded(Path folder, VersionGate gate) {
+    return read(folder, "*").orElse(UNNUMBERED) == gate.activeAtLeast().number();
   }
 
   private static OptionalInt read(Path folder, String used) {

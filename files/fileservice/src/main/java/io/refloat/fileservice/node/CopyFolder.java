@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.refloat.environment.VersionGate;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.fileservice.folder.FolderLock;
 import io.refloat.fileservice.segment.SegmentId;
@@ -40,8 +41,10 @@ final class CopyFolder implements AutoCloseable {
   private final Path copies;
   private final Path identity;
   private final FolderLock lock;
+  private final VersionGate clusterVersion;
 
-  private CopyFolder(Disk disk, Path root, FolderLock lock) {
+  private CopyFolder(Disk disk, Path root, FolderLock lock, VersionGate clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.disk = new DiskReserve(disk, root);
     this.copies = root.resolve(COPIES);
     this.identity = root.resolve(IDENTITY);
@@ -49,13 +52,14 @@ final class CopyFolder implements AutoCloseable {
   }
 
   /** Takes the folder for this process alone, and clears away what a crash left half fetched. */
-  static CopyFolder open(Path root, String node, Disk disk) throws IOException {
-    FolderFormat.require(root, IDENTITY);
+  static CopyFolder open(Path root, String node, Disk disk, VersionGate version)
+      throws IOException {
+    FolderFormat.require(root, IDENTITY, version);
     Files.createDirectories(root);
     FolderLock lock =
         FolderLock.take(root, disk.open(FolderLock.in(root), CREATE, WRITE))
             .orElseThrow(() -> new IOException("another file node is using it"));
-    var folder = new CopyFolder(disk, root, lock);
+    var folder = new CopyFolder(disk, root, lock, version);
     try {
       String owner = folder.identity().map(FolderIdentity::node).orElse(node);
       if (!owner.equals(node)) {
@@ -94,11 +98,20 @@ final class CopyFolder implements AutoCloseable {
   void writeIdentity(FolderIdentity owner) throws IOException {
     requireNotReplaced();
     Path root = identity.resolveSibling(".");
-    FolderFormat.record(root);
+    FolderFormat.record(root, clusterVersion);
     sync(root);
     Files.write(identity, owner.encode());
     sync(identity);
     sync(root);
+  }
+
+  /** Bars the builds that lack the active version from a folder that has its identity. */
+  void recordClusterVersion() throws IOException {
+    requireNotReplaced();
+    Path root = identity.resolveSibling(".");
+    if (!FolderFormat.isRecorded(root, clusterVersion)) {
+      FolderFormat.record(root, clusterVersion);
+    }
   }
 
   /** Makes an empty copy, which must be new. It is not durable before {@link #syncName}. */

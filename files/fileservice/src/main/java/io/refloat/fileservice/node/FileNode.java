@@ -6,6 +6,8 @@ import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
+import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +49,8 @@ public final class FileNode implements AutoCloseable {
     service =
         new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber, probe);
     try {
-      listener = network.listen(settings.listen(), service.routes(), List.of(service.bulkCalls()));
+      Routes routes = NodeVersions.addTo(service.routes(), network.version());
+      listener = network.listen(settings.listen(), routes, List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
       release();
       throw e;
@@ -84,7 +87,7 @@ public final class FileNode implements AutoCloseable {
     try {
       return new FileNode(
           settings,
-          CopyFolder.open(settings.folder(), settings.name(), disk),
+          CopyFolder.open(settings.folder(), settings.name(), disk, network.version()),
           timeouts,
           network,
           environment);

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -42,6 +43,7 @@ final class FileNodeHeartbeats {
   private final DiskProbe probe;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
+  private ClusterVersion recorded = ClusterVersion.OLDEST_STORED;
   private String namesake = "";
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
@@ -120,6 +122,7 @@ final class FileNodeHeartbeats {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new FolderIdentity(self.getName(), heartbeat.getCatalog()));
       network.bindTo(heartbeat.getCatalog());
+      recordVersion();
       NodeHeartbeatReply reply =
           catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
       heard = reply.getNamesake().isEmpty();
@@ -146,6 +149,24 @@ final class FileNodeHeartbeats {
       }
     } catch (IOException e) {
       store.writeFailed(e);
+    }
+  }
+
+  /** Beside the heartbeats, which must go on to say so if the disk hangs. */
+  private void recordVersion() {
+    ClusterVersion active = network.version().active().orElse(recorded);
+    if (bound && active.isAfter(recorded)) {
+      recorded = active;
+      environment.startDedicated(
+          "record-version",
+          () -> {
+            try {
+              folder.recordClusterVersion();
+            } catch (IOException e) {
+              // The other nodes still turn an older build away, and the next start tries again.
+              log.warn("Cannot record cluster version {}: {}", active, e.toString());
+            }
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -81,6 +82,11 @@ public final class Cables {
       @Override
       public Listener listen(Address address, Routes routes) {
         return real.listen(address, routes);
+      }
+
+      @Override
+      public VersionGate version() {
+        return real.version();
       }
 
       @Override

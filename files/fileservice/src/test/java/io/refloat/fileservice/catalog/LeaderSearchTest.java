@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
-import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -78,14 +78,15 @@ class LeaderSearchTest {
         LocateReply.newBuilder()
             .setLeading(true)
             .setCatalog(1)
-            .setFormat(FolderFormat.CURRENT + 1)
+            .setFormat(ClusterVersion.NEWEST.number() + 1)
             .build();
     var routes = new Routes().add(CatalogAdminGrpc.getLocateMethod(), _ -> completedFuture(reply));
     try (var network = new GrpcNetwork();
         var leader = network.listen(new Address("127.0.0.1", 0), routes)) {
       var client = new CatalogClient(network, Environment.system(), List.of(leader.address()));
 
-      assertThatThrownBy(() -> client.status(TROUBLE)).hasMessageContaining("holds data of format");
+      assertThatThrownBy(() -> client.status(TROUBLE))
+          .hasMessageContaining("this process is too old");
     }
   }
 

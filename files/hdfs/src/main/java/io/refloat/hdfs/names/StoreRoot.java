@@ -1,5 +1,6 @@
 package io.refloat.hdfs.names;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -30,7 +31,12 @@ public final class StoreRoot {
   /** A directory holds a million entries, unless the NameNode is told otherwise. */
   static final int BUCKETS = 16;
 
-  private static final String FORMAT = "4";
+  /** It stays at later cluster versions, which coordinators record and tell their servers. */
+  private static final String FORMAT = ClusterVersion.ROLLING_UPGRADES.toString();
+
+  /** That of {@link ClusterVersion#OLDEST_STORED}, whose build refuses any other. */
+  private static final String OLDEST_FORMAT = "4";
+
   private static final String FORMAT_PREFIX = "format-";
 
   /** Deleting what is still being made would only make its commit fail. */
@@ -164,7 +170,7 @@ public final class StoreRoot {
     if (homes.size() != 1 || !homes.getFirst().getLocalName().matches("[0-9a-f]{1,16}")) {
       throw new IOException(cluster + " must hold one directory, named for the cluster's id");
     }
-    requireOurFormat(entries);
+    takeOurFormat(cluster, entries);
     if (homes.getFirst().isEncrypted()) {
       throw new IOException(folder + " is in an encryption zone, and Refloat would not encrypt");
     }
@@ -175,7 +181,7 @@ public final class StoreRoot {
     return Long.parseUnsignedLong(id, 16);
   }
 
-  private void requireOurFormat(List<HdfsFileStatus> entries) throws IOException {
+  private void takeOurFormat(String cluster, List<HdfsFileStatus> entries) throws IOException {
     String format =
         entries.stream()
             .map(HdfsFileStatus::getLocalName)
@@ -183,10 +189,15 @@ public final class StoreRoot {
             .map(name -> name.substring(FORMAT_PREFIX.length()))
             .findFirst()
             .orElse("1");
-    if (!format.equals(FORMAT)) {
+    if (format.equals(OLDEST_FORMAT)) {
+      // It fails only if another node has been quicker.
+      var _ =
+          tree.rename(
+              cluster + "/" + FORMAT_PREFIX + format, cluster + "/" + FORMAT_PREFIX + FORMAT);
+    } else if (!format.equals(FORMAT)) {
       throw new IOException(
-          "the store %s has format %s, and this version of Refloat reads only format %s"
-              .formatted(folder, format, FORMAT));
+          "the store %s has format %s, and this version of Refloat reads only formats %s and %s"
+              .formatted(folder, format, OLDEST_FORMAT, FORMAT));
     }
   }
 

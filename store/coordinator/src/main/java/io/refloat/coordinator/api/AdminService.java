@@ -14,12 +14,14 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.upgrade.VersionSurvey;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Token;
 import io.refloat.procedure.View;
+import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -69,6 +71,7 @@ public final class AdminService {
 
   private final Balancer balancer;
   private final CheckService checks;
+  private final VersionSurvey versions;
 
   public AdminService(
       Engine<ClusterState, ClusterChange, Effect> engine,
@@ -76,7 +79,9 @@ public final class AdminService {
       ReportedLoads loads,
       FailureDetector detector,
       Balancer balancer,
-      CheckService checks) {
+      CheckService checks,
+      VersionSurvey versions) {
+    this.versions = versions;
     this.checks = checks;
     this.loads = loads;
     this.detector = detector;
@@ -142,6 +147,10 @@ public final class AdminService {
    * new order, and must not give up what has been lost since.
    */
   private CompletableFuture<Refusable> operationOf(SubmitRequest request, Token token) {
+    UnknownFields.refuseAnyIn(request);
+    if (request.hasFinalizeUpgrade()) {
+      return versions.finalization().thenApply(Refusable.class::cast);
+    }
     if (!request.hasAbandonLost()) {
       return CompletableFuture.completedFuture(OperationParser.operation(request));
     }

@@ -2,6 +2,7 @@ package io.refloat.coordinator.core;
 
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.environment.ClusterVersion;
 import java.util.List;
 
 /** Something to do in the world, once all that led to it is durable. */
@@ -15,6 +16,9 @@ public sealed interface Effect {
 
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
   record SpreadSchema(TableId table, long version) implements Effect {}
+
+  /** Tells every node of the active version, until it is recorded as announced. */
+  record AnnounceVersion(ClusterVersion version) implements Effect {}
 
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}

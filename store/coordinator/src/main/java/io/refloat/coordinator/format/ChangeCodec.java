@@ -31,6 +31,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.TimeRecorded(var time) -> out.number(3).time(time);
             case ClusterChange.HistoryRecorded(var news) ->
                 out.number(140).bytes(HistoryCodec.encode(news));
+            case ClusterChange.VersionRecorded(var version) -> out.number(150).version(version);
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
             case ClusterChange.OfShards ofShards -> write(ofShards, out);
@@ -47,6 +48,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 1 -> new ClusterChange.GarbageFound(in.list(StateDecoder::text));
       case 2 -> new ClusterChange.GarbageDeleted(in.list(StateDecoder::text));
       case 3 -> new ClusterChange.TimeRecorded(in.time());
+      case 150 -> new ClusterChange.VersionRecorded(in.version());
       case 20 ->
           new ClusterChange.ServerJoined(
               in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());

@@ -3,6 +3,8 @@ package io.refloat.coordinator.format;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Domain;
 import io.refloat.procedure.Procedure;
@@ -13,7 +15,18 @@ import java.io.OutputStream;
 /** The cluster's state, as the procedure engine needs to know it. */
 public final class ClusterDomain implements Domain<ClusterState, ClusterChange, Effect> {
   private final ChangeCodec changes = new ChangeCodec();
-  private final ProcedureCodec procedures = new ProcedureCodec();
+  private final ProcedureCodec procedures;
+  private final VersionRange supported;
+
+  public ClusterDomain() {
+    this(VersionRange.OF_THIS_BUILD);
+  }
+
+  /** Reads no further than where a version that it lacks becomes active. */
+  public ClusterDomain(VersionRange supported) {
+    this.supported = supported;
+    this.procedures = new ProcedureCodec(supported);
+  }
 
   @Override
   public ClusterState emptyState() {
@@ -23,6 +36,7 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
   @Override
   public void apply(ClusterState state, ClusterChange change, Waker waker) {
     state.apply(change, waker);
+    requireReadable(state);
   }
 
   @Override
@@ -42,6 +56,15 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
 
   @Override
   public ClusterState readSnapshot(InputStream in) {
-    return new ClusterState(ClusterImageFormat.read(new StateDecoder(in)));
+    var state = new ClusterState(ClusterImageFormat.read(new StateDecoder(in)));
+    requireReadable(state);
+    return state;
+  }
+
+  private void requireReadable(ClusterState state) {
+    ClusterVersion active = state.version().active();
+    if (active.isAfter(supported.newest())) {
+      throw new IllegalStateException(supported.mismatch("this coordinator", active));
+    }
   }
 }

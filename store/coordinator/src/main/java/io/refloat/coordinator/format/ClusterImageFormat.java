@@ -21,6 +21,7 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.protocol.Address;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ import java.util.stream.Collectors;
 final class ClusterImageFormat {
   private static final int VERSION = 11;
 
-  /** The version before. It has no history, and its tables have no granularity. */
+  /** The version before. It has no history or cluster version, and its tables no granularity. */
   private static final int WITHOUT_GRANULARITY = 10;
 
   /** The one before that. It has no files that are given up. */
@@ -61,6 +62,7 @@ final class ClusterImageFormat {
         .number(last.epoch())
         .number(last.incarnation())
         .time(image.time())
+        .version(image.version())
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
         .bytes(HistoryCodec.encode(image.history()))
@@ -85,6 +87,7 @@ final class ClusterImageFormat {
     return new ClusterImage(
         new IdCounters(in.number(), in.number(), in.number(), in.number()),
         in.time(),
+        version > WITHOUT_GRANULARITY ? in.version() : VersionRecord.NONE,
         in.list(ClusterImageFormat::readServer),
         in.list(ClusterImageFormat::readRecovery),
         version > WITHOUT_GRANULARITY ? HistoryCodec.decode(in.bytes()) : ClusterHistory.NONE,

@@ -8,6 +8,7 @@ import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.FamilyAlteration;
 import io.refloat.coordinator.operations.FamilyAlteration.Expectation;
+import io.refloat.coordinator.operations.FinalizeUpgrade;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
@@ -20,6 +21,8 @@ import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Loss;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
 import java.nio.ByteBuffer;
@@ -33,6 +36,12 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
   private static final List<Expectation> EXPECTATIONS =
       List.of(Expectation.EITHER, Expectation.PRESENT, Expectation.ABSENT);
 
+  private final VersionRange supported;
+
+  ProcedureCodec(VersionRange supported) {
+    this.supported = supported;
+  }
+
   @Override
   public byte[] encode(Procedure<ClusterState, ClusterChange, Effect> procedure) {
     return StateEncoder.toBytes(
@@ -44,6 +53,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
                     .list(losses, ProcedureCodec::write)
                     .list(shards, StateEncoder::shardId);
             case Operation operation -> write(operation, out);
+            case FinalizeUpgrade(var target, var obstacle) ->
+                out.number(50).number(target.number()).text(obstacle);
             case DrainServer(var server) -> out.number(30).text(server);
             case UndrainServer(var server) -> out.number(31).text(server);
             case SwitchAutomation(var automation, boolean on) ->
@@ -131,6 +142,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
       case 40 -> new AbandonLost(in.list(ProcedureCodec::loss), in.list(StateDecoder::shardId));
+      case 50 -> new FinalizeUpgrade(new ClusterVersion(in.integer()), in.text()).under(supported);
       default -> throw StateDecoder.unknown("procedure", tag);
     };
   }

@@ -13,6 +13,8 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.coordinator.state.VersionRecord;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
@@ -166,6 +168,10 @@ final class StateDecoder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  VersionRecord version() {
+    return new VersionRecord(new ClusterVersion(integer()), flag());
   }
 
   TimeRecord time() {

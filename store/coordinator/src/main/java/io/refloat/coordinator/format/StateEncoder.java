@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
@@ -137,6 +138,10 @@ final class StateEncoder {
           number(compact ? 21 : 20).number(request);
       case TargetState.Maintained(long request) -> number(22).number(request);
     };
+  }
+
+  StateEncoder version(VersionRecord version) {
+    return number(version.active().number()).flag(version.announced());
   }
 
   StateEncoder time(TimeRecord time) {

@@ -146,6 +146,8 @@ public sealed interface ClusterChange {
 
   record TimeRecorded(TimeRecord time) implements ClusterChange {}
 
+  record VersionRecorded(VersionRecord version) implements ClusterChange {}
+
   /** The steps of an assignment that need no further data. */
   enum Advance {
     OPENED,

@@ -16,6 +16,7 @@ import java.util.Set;
 public record ClusterImage(
     IdCounters counters,
     TimeRecord time,
+    VersionRecord version,
     List<ServerState> servers,
     List<RecoveryState> recoveries,
     ClusterHistory history,

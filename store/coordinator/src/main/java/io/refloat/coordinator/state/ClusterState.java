@@ -37,6 +37,7 @@ public final class ClusterState {
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
   private ClusterHistory history = ClusterHistory.NONE;
+  private VersionRecord version = VersionRecord.NONE;
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -56,6 +57,7 @@ public final class ClusterState {
     lastIncarnation = image.counters().incarnation();
     directives = image.directives();
     time = image.time();
+    version = image.version();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
     image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
@@ -94,6 +96,10 @@ public final class ClusterState {
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
       case ClusterChange.HistoryRecorded(var news) -> history = history.with(news);
+      case ClusterChange.VersionRecorded recorded -> {
+        version = recorded.version();
+        touched(VersionRecord.KEY);
+      }
       case ClusterChange.GarbageFound found -> found.paths().forEach(files::condemn);
       case ClusterChange.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
     }
@@ -109,6 +115,7 @@ public final class ClusterState {
     return new ClusterImage(
         counters(),
         time,
+        version,
         servers.all(),
         servers.recoveries(),
         history,
@@ -131,6 +138,11 @@ public final class ClusterState {
 
   public ClusterHistory history() {
     return history;
+  }
+
+  /** Decides what may be written to the log, and in which form a snapshot is. */
+  public VersionRecord version() {
+    return version;
   }
 
   public ServerRegistry servers() {

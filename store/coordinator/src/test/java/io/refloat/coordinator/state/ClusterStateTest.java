@@ -131,6 +131,7 @@ class ClusterStateTest {
         new ClusterImage(
             image.counters(),
             image.time(),
+            image.version(),
             image.servers(),
             image.recoveries(),
             ClusterHistory.NONE,

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.version.GetVersionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +37,7 @@ public final class InstantWorld implements Environment, Network {
   /** Otherwise a recovery is over before any waiting step has seen it. */
   public boolean fencesTakeAMoment;
 
+  private final VersionGate version = new VersionGate(VersionRange.of(5, 6));
   private final Map<Address, StandIn> servers = new HashMap<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
   private long nanos;
@@ -67,9 +72,16 @@ public final class InstantWorld implements Environment, Network {
           answer(
               attend.getWaitMillis() > 0,
               () -> reply.complete((R) AttendReply.getDefaultInstance()));
+      case GetVersionRequest _ -> reply.complete((R) NodeVersions.of(version()));
       default -> throw new IllegalArgumentException("no server answers " + method);
     }
     return reply;
+  }
+
+  /** Of a build with one version to come, shared by the coordinator and its servers. */
+  @Override
+  public VersionGate version() {
+    return version;
   }
 
   private void answer(boolean later, Runnable answer) {

@@ -105,6 +105,7 @@ public final class ReadHandler {
 
   private Got get(Get get, ReadScope scope) {
     try {
+      RequestWire.requireKnown(get);
       byte[] key = RequestWire.row(get.getRow());
       Selection selection = RequestWire.selection(get.getSelection());
       return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {

@@ -1,9 +1,11 @@
 package io.refloat.server.rpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageOrBuilder;
 import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.ColumnOrBuilder;
 import io.refloat.protocol.data.ConditionOrBuilder;
@@ -45,6 +47,7 @@ final class RequestWire {
 
   static Change change(WriteRequest request, int index) {
     var change = request.getChanges(index);
+    requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
     return new Change(
         new ChangeId(
@@ -59,6 +62,16 @@ final class RequestWire {
         FamilySet.fromToken(change.getFamilySet()));
   }
 
+  /**
+   * For every part of a change, a get or a scan. Only the batch around changes or gets may have
+   * fields that a server passes over, so a mere hint belongs there.
+   */
+  static void requireKnown(MessageOrBuilder part) {
+    if (UnknownFields.areIn(part)) {
+      throw new InvalidRequestException(UnknownFields.refusalOf(part));
+    }
+  }
+
   static byte[] row(ByteString row) {
     if (row.isEmpty()) {
       throw new InvalidRequestException("a row key must not be empty");
@@ -67,6 +80,7 @@ final class RequestWire {
   }
 
   static Selection selection(SelectionOrBuilder selection) {
+    requireKnown(selection);
     if (selection.getFromMicros() < 0 || selection.getUntilMicros() < 0) {
       throw new InvalidRequestException("a range of timestamps must not be negative");
     }
@@ -84,6 +98,8 @@ final class RequestWire {
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {
+    requireKnown(request);
+    requireKnown(request.getRange());
     if (request.getReversed() && request.hasAfter()) {
       throw new InvalidRequestException("the rest of a row cannot be read in reverse");
     }
@@ -99,6 +115,7 @@ final class RequestWire {
   }
 
   private static RowPosition position(RowPositionOrBuilder position) {
+    requireKnown(position);
     if (position.getFamilyId() < 0
         || position.getFamilyId() == Integer.MAX_VALUE
         || position.getEpoch() < 0
@@ -132,6 +149,7 @@ final class RequestWire {
   }
 
   private static Mutation mutation(MutationOrBuilder mutation) {
+    requireKnown(mutation);
     return switch (mutation.getKindCase()) {
       case PUT -> anyPut(mutation.getPut());
       case INCREMENT -> increment(mutation.getIncrement());
@@ -151,6 +169,7 @@ final class RequestWire {
   }
 
   private static Mutation.Put put(Put put) {
+    requireKnown(put);
     if (put.getTimestampMicros() < 0) {
       throw new InvalidRequestException("a timestamp must not be negative");
     }
@@ -188,11 +207,13 @@ final class RequestWire {
   }
 
   private static Mutation increment(Increment increment) {
+    requireKnown(increment);
     return new Mutation.Increment(
         column(increment.getFamily(), increment.getQualifier()), increment.getAmount());
   }
 
   private static Condition condition(ConditionOrBuilder condition) {
+    requireKnown(condition);
     if (condition.hasSelection()) {
       if (condition.hasColumn() || condition.hasValue()) {
         throw new InvalidRequestException("a condition has a column or a selection, not both");
@@ -222,6 +243,7 @@ final class RequestWire {
   }
 
   private static Column column(ColumnOrBuilder column) {
+    requireKnown(column);
     return column(column.getFamily(), column.getQualifier());
   }
 

@@ -2,6 +2,7 @@ package io.refloat.drill.sideload;
 
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -32,6 +33,11 @@ final class SlowLink implements Network {
     long nanos = Math.round(((MessageLite) reply).getSerializedSize() * nanosPerByte);
     long done = busyUntilNanos.updateAndGet(busy -> Math.max(busy, now) + nanos);
     return new CompletableFuture<R>().completeOnTimeout(reply, done - now, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public VersionGate version() {
+    return network.version();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
@@ -31,6 +32,11 @@ abstract class ForwardingNetwork implements Network {
   @Override
   public final long cluster() {
     return network.cluster();
+  }
+
+  @Override
+  public final VersionGate version() {
+    return network.version();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.environment.VersionRange;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
@@ -35,6 +36,9 @@ final class Member<T> {
   private SimulatedNode process;
   private CompletableFuture<T> started = new CompletableFuture<>();
   private boolean dead = true;
+
+  /** The cluster versions of the build that it is next started with. */
+  VersionRange build = SimulatedUpgrade.NEXT_BUILD;
 
   /** The share of its calls to storage that fail. */
   double storageFailures;
@@ -95,7 +99,7 @@ final class Member<T> {
       return;
     }
     dead = false;
-    SimulatedNode next = simulation.node(host);
+    SimulatedNode next = simulation.node(host).supporting(build);
     MemoryStorage client = storage.connect(next);
     client.inject((call, name) -> fateOf(next, call, name));
     var result = new CompletableFuture<T>();

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -138,11 +139,17 @@ public final class SimulatedRun {
     Thread watching = awaitStart();
     LoadPlan plan = loadPlan();
     try (Load load = Load.create(driver, client, plan)) {
+      var upgrade = new SimulatedUpgrade(store, client.admin());
+      CompletableFuture<?> finalized = finalizeAmidTheFaults(upgrade);
       Suffered suffered = sufferFaults(load, plan);
+      awaitStatus("the upgrade is finalized", _ -> finalized.isDone());
+      finalized.join();
       comeToRest();
+      upgrade.requireEveryServerToKnow();
       load.scanAll();
 
       restartEverything();
+      upgrade.requireEveryServerToKnow();
       LoadReport report = load.verify();
       requireNoViolation(report);
       if (seed % SEEDS_PER_CATALOG_CUT == 1) {
@@ -169,6 +176,12 @@ public final class SimulatedRun {
           suffered.stalker().reached(),
           report.unaskedByKind());
     }
+  }
+
+  private CompletableFuture<?> finalizeAmidTheFaults(SimulatedUpgrade upgrade) {
+    var delay = Duration.ofNanos(new SplittableRandom(seed).nextLong(FAULTS_FOR.toNanos()));
+    return CompletableFuture.runAsync(
+        () -> upgrade.finalizeAfter(delay), work -> driver.start("upgrade", work));
   }
 
   /** Returns the watchdog's thread. */

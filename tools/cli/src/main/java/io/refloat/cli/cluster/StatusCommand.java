@@ -11,6 +11,7 @@ import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.cli.frame.VersionReport;
 import io.refloat.cli.operations.LossListing;
 import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.localcluster.CatalogView;
@@ -23,6 +24,7 @@ import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListLossesRequest;
@@ -38,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -275,6 +278,15 @@ public final class StatusCommand extends Subcommand {
         .orElse(null);
   }
 
+  /** Asking a node that is known to be away would only cost the timeout. */
+  private static CompletableFuture<NodeStatus> withVersion(Network network, NodeStatus node) {
+    if (List.of("dead", "paused", "unreachable").contains(node.state())) {
+      return CompletableFuture.completedFuture(node);
+    }
+    return NodeVersions.ask(network, Address.parse(node.address()), TIMEOUT)
+        .thenApply(answer -> answer.map(VersionReport::of).map(node::with).orElse(node));
+  }
+
   private static StatusReport report(
       Network network,
       Stream<NodeStatus> nodes,
@@ -282,7 +294,8 @@ public final class StatusCommand extends Subcommand {
       Optional<CatalogView> catalog,
       List<String> waiting) {
     Optional<ClusterStatus> status = view.status();
-    List<NodeStatus> all = nodes.toList();
+    List<CompletableFuture<NodeStatus>> asked = nodes.map(it -> withVersion(network, it)).toList();
+    List<NodeStatus> all = asked.stream().map(CompletableFuture::join).toList();
     return new StatusReport(
         all,
         view.servers().stream()

@@ -3,9 +3,11 @@ package io.refloat.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.TextTable;
+import io.refloat.cli.frame.VersionReport;
 import io.refloat.cli.operations.LossListing;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
@@ -38,7 +40,24 @@ record StatusReport(
       String address,
       @Nullable Long pid,
       @Nullable String dataDir,
-      @Nullable Boolean active) {
+      @Nullable Boolean active,
+      @JsonUnwrapped VersionReport build) {
+    NodeStatus(
+        String name,
+        String role,
+        @Nullable String rack,
+        String state,
+        String address,
+        @Nullable Long pid,
+        @Nullable String dataDir,
+        @Nullable Boolean active) {
+      this(name, role, rack, state, address, pid, dataDir, active, VersionReport.UNKNOWN);
+    }
+
+    NodeStatus with(VersionReport told) {
+      return new NodeStatus(name, role, rack, state, address, pid, dataDir, active, told);
+    }
+
     /** Where it serves /metrics, /health and /ready. */
     @JsonProperty
     @Nullable String http() {
@@ -103,13 +122,20 @@ record StatusReport(
   }
 
   private String summary() {
-    var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID");
+    var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID", "VERSIONS");
     for (NodeStatus node : nodes) {
       String state =
           node.state()
               + (Boolean.TRUE.equals(node.active()) ? ", active" : "")
               + (drained.contains(node.name()) ? ", drained" : "");
-      table.row(node.name(), node.role(), node.rack(), state, node.address(), node.pid());
+      table.row(
+          node.name(),
+          node.role(),
+          node.rack(),
+          state,
+          node.address(),
+          node.pid(),
+          node.build().text());
     }
     if (shards.total() == null) {
       return table + "\n\nNo coordinator is active, so shards and operations are unknown.";

@@ -3,12 +3,16 @@ package io.refloat.cli.run;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.VersionGate;
 import io.refloat.monitoring.HttpPort;
 import io.refloat.monitoring.PrometheusMetrics;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.security.ProcessCredentials;
 import io.refloat.protocol.security.TlsCredentials;
 import java.net.InetAddress;
@@ -159,13 +163,28 @@ abstract class NodeCommand extends Subcommand {
         "rack",
         rack);
     var process = new NodeProcess(name, Environment.system(metrics));
-    start(process.own(new GrpcNetwork(tls, metrics)), process);
+    GrpcNetwork network = process.own(new GrpcNetwork(tls, metrics));
+    registerVersions(metrics, network.version());
+    start(network, process);
     http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
     if (touchHeap) {
       HeapToucher.start(process.environment(), timeouts.get().lastResort());
     }
     process.serveUntilSignalled();
+  }
+
+  private static void registerVersions(Metrics metrics, VersionGate version) {
+    metrics.gauge(
+        "refloat_cluster_version",
+        "The active cluster version, or 0 while this node has not been told.",
+        () -> version.active().map(ClusterVersion::number).orElse(0));
+    metrics.gauge(
+        "refloat_build_cluster_version",
+        "The newest cluster version that this node's build supports.",
+        () -> version.supported().newest().number(),
+        "commit",
+        NodeVersions.commit());
   }
 
   /** A node takes no credentials that were meant for the operator's own commands. */

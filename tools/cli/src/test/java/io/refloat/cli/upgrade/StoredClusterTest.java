@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.UpgradeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,9 @@ class StoredClusterTest {
       assertTheSplitCompletes(client.admin());
       assertShows(client, stored, "after the split");
 
+      assertFinalizes(client.admin());
+      assertShows(client, stored, "after finalizing");
+
       client.admin().run(OperationRequest.compactTable(PLAIN));
       client.admin().run(OperationRequest.compactTable(AGEING));
       cluster.killAll();
@@ -58,6 +63,13 @@ class StoredClusterTest {
     assertThat(FixtureArchive.listingOf(client))
         .as("the cells %s (see %s)", when, folder.resolve("logs"))
         .containsExactlyElementsOf(stored);
+  }
+
+  private static void assertFinalizes(Admin admin) {
+    admin.finalizeUpgrade();
+    UpgradeStatus status = admin.upgradeStatus();
+    assertThat(status.getActiveVersion()).isEqualTo(ClusterVersion.NEWEST.number());
+    assertThat(status.getNodesList()).hasSize(10);
   }
 
   private static void assertTheSplitCompletes(Admin admin) {

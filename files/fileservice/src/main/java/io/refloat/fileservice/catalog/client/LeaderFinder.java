@@ -1,11 +1,12 @@
 package io.refloat.fileservice.catalog.client;
 
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
-import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.VersionMismatchException;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.LocateReply;
@@ -155,15 +156,17 @@ final class LeaderFinder {
     inquiryAt(member).end(reply != null);
     cannotJoin.remove(member);
     if (reply == null) {
+      VersionMismatchException.messageIn(failure).ifPresent(why -> cannotJoin.put(member, why));
       Status status = Status.fromThrowable(failure);
       if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
         cannotJoin.put(member, String.valueOf(status.getDescription()));
       }
       return;
     }
-    if (reply.getFormat() != 0 && reply.getFormat() != FolderFormat.CURRENT) {
+    var active = new ClusterVersion(reply.getFormat());
+    if (reply.getFormat() != 0 && !network.version().learn(active)) {
       // Servers and coordinators have no folder that would stop them from writing ours into it.
-      cannotJoin.put(member, FolderFormat.refusalOf("the catalog at " + member, reply.getFormat()));
+      cannotJoin.put(member, network.version().supported().mismatch("this process", active));
       doubt(member);
       return;
     }

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.catalog.disk;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.fileservice.catalog.disk.RaftFolder.Contents;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.fileservice.folder.FolderLock;
@@ -39,6 +41,8 @@ public final class MemberDisk implements AutoCloseable {
   private final Path directory;
   private final VoterSet seeds;
   private final ClusterIdFile idFile;
+  private final VersionGate version;
+  private volatile @Nullable ClusterVersion recorded;
   private volatile FolderLock lock;
   private volatile long clusterId;
   private volatile boolean marked;
@@ -49,10 +53,11 @@ public final class MemberDisk implements AutoCloseable {
   private long term;
 
   /** Locks the directory. {@code seeds} are the members until the log names some. */
-  public MemberDisk(Path directory, List<Address> seeds) throws IOException {
+  public MemberDisk(Path directory, List<Address> seeds, VersionGate version) throws IOException {
+    this.version = version;
     this.directory = directory;
     this.seeds = VoterSet.of(seeds);
-    this.lock = lock(directory);
+    this.lock = lock(directory, version);
     this.idFile = new ClusterIdFile(directory.resolve("cluster-id"));
     this.clusterId = idFile.read();
   }
@@ -71,6 +76,18 @@ public final class MemberDisk implements AutoCloseable {
       }
       clusterId = cluster;
       marked = true;
+    }
+  }
+
+  /** Bars the builds that lack the active version from a used disk. Ratis may be running. */
+  public void recordVersion() throws IOException {
+    ClusterVersion active = version.activeAtLeast();
+    if (!active.equals(recorded)) {
+      requireSameDirectory();
+      if (!FolderFormat.isRecorded(directory, version)) {
+        FolderFormat.record(directory, version);
+      }
+      recorded = active;
     }
   }
 
@@ -171,7 +188,7 @@ public final class MemberDisk implements AutoCloseable {
     if (hasChanged()) {
       throw new IOException(directory + " has changed since it was inspected");
     }
-    FolderFormat.record(directory);
+    FolderFormat.record(directory, version);
     DurableFiles.sync(directory);
     DurableFiles.rename(draft.root(), folder(number + 1).root());
     number++;
@@ -207,11 +224,12 @@ public final class MemberDisk implements AutoCloseable {
     if (lock.look() != Found.THE_SAME) {
       if (clusterId != ClusterBinding.UNKNOWN && lock.look() == Found.NOTHING) {
         // Whatever is left in an emptied folder is our own, and not an older build's.
-        FolderFormat.record(Files.createDirectories(directory));
+        FolderFormat.record(Files.createDirectories(directory), version);
       }
       FolderLock former = lock;
-      lock = lock(directory);
+      lock = lock(directory, version);
       marked = false;
+      recorded = null;
       former.close();
     }
     if (clusterId == ClusterBinding.UNKNOWN) {
@@ -250,8 +268,8 @@ public final class MemberDisk implements AutoCloseable {
     }
   }
 
-  private static FolderLock lock(Path directory) throws IOException {
-    FolderFormat.require(directory, "raft-*");
+  private static FolderLock lock(Path directory, VersionGate version) throws IOException {
+    FolderFormat.require(directory, "raft-*", version);
     Files.createDirectories(directory);
     var file =
         FileChannel.open(

@@ -247,6 +247,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
 
   private RatisInstance startRatis() throws IOException {
     disk.requireSameDirectory();
+    disk.recordVersion();
     MemberDiskStatus vouchedFor = disk.standing();
     rosterOnDisk = vouchedFor.roster();
     rejoin.remember(new VoteHighWatermark(vouchedFor.term(), vouchedFor.last()));
@@ -295,6 +296,9 @@ public final class RaftMember implements GroupView, AutoCloseable {
     if (running.catalogId() != 0) {
       network.bindTo(running.catalogId());
       disk.markAs(running.catalogId());
+      // A build that lacks the version is turned away by the other members.
+      network.version().learn(running.clusterVersion());
+      disk.recordVersion();
     }
   }
 

@@ -1,11 +1,13 @@
 package io.refloat.fileservice.catalog.raft;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.MemberDiskStatus;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.disk.RaftLogDirectorySync;
 import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.fileservice.catalog.disk.VoterSet;
+import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.Description.Disk;
 import java.io.IOException;
@@ -137,6 +139,10 @@ final class RatisInstance implements AutoCloseable {
 
   int catalogId() {
     return machine.state().namespace().firstEra();
+  }
+
+  ClusterVersion clusterVersion() {
+    return VersionCounter.versionIn(machine.state());
   }
 
   void mendSnapshot() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.fileservice.catalog.LocalCatalog;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
@@ -110,8 +112,9 @@ class DamagedFilesTest {
       }
     }
 
-    FolderFormat.record(root);
-    try (var disk = new MemberDisk(root, GROUP)) {
+    var version = new VersionGate(VersionRange.OF_THIS_BUILD);
+    FolderFormat.record(root, version);
+    try (var disk = new MemberDisk(root, GROUP, version)) {
       disk.inspect();
 
       assertThat(disk.standing().remembers()).isFalse();

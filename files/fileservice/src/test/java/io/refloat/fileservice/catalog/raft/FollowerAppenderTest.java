@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.disk.VoterSet;
@@ -82,7 +84,7 @@ class FollowerAppenderTest {
 
   private void holdingALeadersLock(Runnable check) throws IOException {
     var peers = new Peers(LEADER, MEMBERS, () -> VoterSet.of(MEMBERS), follower, environment);
-    try (var disk = new MemberDisk(root, MEMBERS)) {
+    try (var disk = new MemberDisk(root, MEMBERS, new VersionGate(VersionRange.OF_THIS_BUILD))) {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), 0);
       var failure = new RunFailure();

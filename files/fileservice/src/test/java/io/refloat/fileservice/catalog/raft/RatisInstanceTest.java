@@ -3,6 +3,8 @@ package io.refloat.fileservice.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.disk.VoterSet;
@@ -23,7 +25,7 @@ class RatisInstanceTest {
   @Test
   void aFailedLogEndsTheRunAndRemainsTheReasonGiven(@TempDir Path root) throws IOException {
     try (var network = new GrpcNetwork();
-        var disk = new MemberDisk(root, MEMBERS)) {
+        var disk = new MemberDisk(root, MEMBERS, new VersionGate(VersionRange.OF_THIS_BUILD))) {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), 0);
       var peers =

@@ -1,0 +1,35 @@
+package io.refloat.environment;
+
+/**
+ * One number for all that a cluster's nodes store and send to each other. Code asks a {@link
+ * VersionGate} before it writes or sends what a version introduced, and never before it reads it.
+ * docs/upgrading.md says how to add one.
+ */
+public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
+  /** The release eca08f7b, whose data every build reads. On HDFS its mark was 4, so none is 4. */
+  public static final ClusterVersion OLDEST_STORED = new ClusterVersion(3);
+
+  /** Every cluster begins at this one, and goes on from it without stopping. */
+  public static final ClusterVersion ROLLING_UPGRADES = new ClusterVersion(5);
+
+  /** The newest that this build supports. */
+  public static final ClusterVersion NEWEST = ROLLING_UPGRADES;
+
+  public boolean isAfter(ClusterVersion other) {
+    return number > other.number;
+  }
+
+  public ClusterVersion max(ClusterVersion other) {
+    return isAfter(other) ? this : other;
+  }
+
+  @Override
+  public int compareTo(ClusterVersion other) {
+    return Integer.compare(number, other.number);
+  }
+
+  @Override
+  public String toString() {
+    return Integer.toString(number);
+  }
+}

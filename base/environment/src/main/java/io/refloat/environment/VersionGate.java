@@ -1,0 +1,51 @@
+package io.refloat.environment;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What one process knows of its cluster's active version. That only rises, and processes hear of a
+ * rise at different times, so each accepts at once whatever its build supports. Thread-safe.
+ */
+public final class VersionGate {
+  private static final int UNKNOWN = 0;
+
+  private final VersionRange supported;
+  private final AtomicInteger active = new AtomicInteger(UNKNOWN);
+
+  public VersionGate(VersionRange supported) {
+    this.supported = supported;
+  }
+
+  public VersionRange supported() {
+    return supported;
+  }
+
+  /** Empty until the process has been told. */
+  public Optional<ClusterVersion> active() {
+    int number = active.get();
+    return number == UNKNOWN ? Optional.empty() : Optional.of(new ClusterVersion(number));
+  }
+
+  /** The same, or else the one at which every cluster begins. */
+  public ClusterVersion activeAtLeast() {
+    return active().orElse(ClusterVersion.ROLLING_UPGRADES);
+  }
+
+  /** Whether this process may write or send what {@code version} introduced. */
+  public boolean allows(ClusterVersion version) {
+    return !version.isAfter(activeAtLeast());
+  }
+
+  /**
+   * Takes note that {@code version} is durably active, on the word of a coordinator, the catalog or
+   * the node's own disk. If the build does not support it, changes nothing and returns false.
+   */
+  public boolean learn(ClusterVersion version) {
+    if (!supported.contains(version)) {
+      return false;
+    }
+    active.accumulateAndGet(version.number(), Math::max);
+    return true;
+  }
+}

@@ -1,0 +1,70 @@
+package io.refloat.coordinator.upgrade;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.VersionRecord;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.NodeVersions;
+import io.refloat.protocol.admin.UpgradeStatus;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Passes the recorded version on, once it is durable: to this process's gate, from which servers
+ * hear it with each heartbeat, and to shared storage, which tells its own nodes.
+ */
+public record VersionAnnouncer(Term term, VersionSurvey survey) {
+  /** Comes first in a term, and returns why this build cannot lead the cluster, if so. */
+  public Optional<String> begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    VersionRecord found = transaction.state().version();
+    ClusterVersion active = found.active().max(ClusterVersion.ROLLING_UPGRADES);
+    VersionGate gate = term.network().version();
+    if (!gate.learn(active)) {
+      return Optional.of(gate.supported().mismatch("this coordinator", active));
+    }
+    if (active.isAfter(found.active())) {
+      // A coordinator without versions that is still running stops at this record.
+      transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(active, true)));
+    }
+    return Optional.empty();
+  }
+
+  /** Goes on until every node that is up has heard. The others hear when they are back. */
+  public void announce(ClusterVersion version) {
+    term.network().version().learn(version);
+    CompletableFuture.runAsync(
+            () -> term.storage().activate(version),
+            work -> term.environment().start("activate-version", work))
+        .thenCompose(_ -> survey.take())
+        .handle(
+            (status, failure) ->
+                failure == null
+                    && status.getNodesList().stream().noneMatch(it -> hasYetToHear(it, version)))
+        .thenAccept(heard -> term.engine().post(transaction -> end(transaction, version, heard)));
+  }
+
+  private void end(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      ClusterVersion version,
+      boolean allHaveHeard) {
+    if (!transaction.state().version().equals(new VersionRecord(version, false))) {
+      return;
+    }
+    if (allHaveHeard) {
+      transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(version, true)));
+    } else {
+      transaction.after(term.timeouts().heartbeat(), _ -> announce(version));
+    }
+  }
+
+  /** Standbys read it in the log, and a node that lacks it will never hear. */
+  private static boolean hasYetToHear(UpgradeStatus.Node node, ClusterVersion version) {
+    return !node.getRole().equals("coordinator")
+        && NodeVersions.supportedBy(node.getVersion()).contains(version)
+        && node.getVersion().getActive() < version.number();
+  }
+}
