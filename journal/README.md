@@ -226,7 +226,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
-| S20 | [Writes stop when there has been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | open |
+| S20 | [Writes stopped when there had been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | fixed |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
 | F43 | [Two members of the catalog swap addresses](bug-catalog-members-swap-addresses.md) | not reproduced |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](bug-quiet-table-slows-under-overload.md) | not reproduced |

@@ -197,6 +197,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `TestLog.crash`, in the tests of HDFS | Left the segment open | Also erases the new record of its length | As strict. The record would have hidden the faults that those tests are for |
 | `FileServiceRunTest`'s seed for F60 | A known bug | Must pass, with the same limit | The seed has another schedule. [The bug is still open](bug-append-waits-over-a-second-on-three-racks.md) |
 | `SecureClusterTest`, `StoreCommandsTest`, `ConsoleInBrowserTest` | The default catalog, which had five members | Ask for five | The same cluster as before |
+| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | Not yet reviewed. The old set-up demanded S20 itself. The same limits and assertions |
 | `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | Not yet reviewed. The old fault was no link's, as its page said. The same assertion and limit |
 | `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | Not yet reviewed |
 | `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | Not yet reviewed |

@@ -10,6 +10,7 @@ public final class StorageLayout {
   public static final String SERVER_LOGS = "logs/";
   public static final String SORTED_FILES = "sorted/";
   public static final String AHEAD_FILES = "ahead/";
+  public static final String FLUSH_NOTES = "flushes/";
   public static final String TIME_MARKS = "time/";
 
   /** Only cluster version 3 wrote here. The sweep removes what it left. */
@@ -17,7 +18,7 @@ public final class StorageLayout {
 
   /** Every folder above. */
   public static final List<String> FOLDERS =
-      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, TIME_MARKS, COLD_STARTS);
+      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, FLUSH_NOTES, TIME_MARKS, COLD_STARTS);
 
   private StorageLayout() {}
 
@@ -34,6 +35,18 @@ public final class StorageLayout {
   /** A file that can be reported only while its server lives and has reported no later one. */
   public static String aheadFile(long incarnation, long number) {
     return aheadFolder(incarnation) + number;
+  }
+
+  /**
+   * A file with a {@code RecordFilesRequest}: every flush and compaction of a server that was not
+   * known to be recorded when it was written. The note with the highest number is listed first.
+   */
+  public static String flushNote(long incarnation, long number) {
+    return flushNoteFolder(incarnation) + (Long.MAX_VALUE - number);
+  }
+
+  public static String flushNoteFolder(long incarnation) {
+    return FLUSH_NOTES + incarnation + "/";
   }
 
   public static String aheadFolder(long incarnation) {

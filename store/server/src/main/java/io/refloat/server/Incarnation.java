@@ -16,6 +16,7 @@ import io.refloat.server.hosting.ShardOpener;
 import io.refloat.server.hosting.TimeMarks;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.maintenance.FlushNoteWriter;
 import io.refloat.server.maintenance.MaintenanceScheduler;
 import io.refloat.server.maintenance.WalTrimmer;
 import io.refloat.server.recovery.RecoveryContext;
@@ -100,6 +101,8 @@ final class Incarnation {
             counters);
     rounds = new Checkpointer(number, settings.ahead(), shards, host, process.storage(), cache);
     lifetime.start("log-trimmer", new WalTrimmer(rounds::logNeededFrom, host)::trimUntilOver);
+    new FlushNoteWriter(number, settings.flush(), shards, host, process.storage())
+        .start(settings.timeouts().heartbeat());
     LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
     stretches = new WalSplitter(process.storage(), splitBytes, lifetime, counters);
     var heir =

@@ -9,7 +9,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
@@ -300,6 +299,9 @@ class UpkeepTest {
           TestServer server = bed.server("a", flushingAt(PLENTY, 100_000, PLENTY, NEVER));
           ShardRecord shard = bed.newShardOn(server);
 
+          server
+              .storage()
+              .inject(Faults.on(Call.COMMIT_FILE, StorageLayout.FLUSH_NOTES, new Fate.LoseReply()));
           bed.coordinator.recordsFiles = false;
 
           assertThat(writeUntilRefused(bed, server, shard)).contains("log");
@@ -328,7 +330,6 @@ class UpkeepTest {
   }
 
   @Test
-  @KnownBug(id = "S20", failsWith = "too many unflushed edits")
   void writesGoOnForAsLongAsThereIsNoCoordinator() {
     Testbed.run(
         1,

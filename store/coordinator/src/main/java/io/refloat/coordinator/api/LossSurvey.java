@@ -143,7 +143,10 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
     for (IncarnationId server : unfenced(image)) {
       String path = StorageLayout.serverLog(server.value());
       List<Entries> parts = lost.get(path);
-      if (parts != null && (parts.contains(Entries.ALL) || isBeingGivenUp.test(server))) {
+      // A flush note stands in for a part of the log, and is given up with it.
+      String notes = StorageLayout.flushNoteFolder(server.value());
+      if ((parts != null && (parts.contains(Entries.ALL) || isBeingGivenUp.test(server)))
+          || lost.keySet().stream().anyMatch(it -> it.startsWith(notes))) {
         losses.add(new Loss(Loss.Kind.LOG, path, server));
       }
     }

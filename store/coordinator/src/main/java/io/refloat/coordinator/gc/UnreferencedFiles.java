@@ -1,5 +1,6 @@
 package io.refloat.coordinator.gc;
 
+import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.IdCounters;
@@ -34,7 +35,8 @@ public final class UnreferencedFiles {
           StorageLayout.aheadFolder(manifest.server().value()), manifest.place().file());
     }
     for (ShardState shard : image.shards()) {
-      if (shard.assignment().hasLivingOwner()) {
+      // A dead owner's files may still be recorded from its flush note.
+      if (shard.phase() != Assignment.Phase.CLOSED) {
         currentEpochs.add(shard.epoch().value());
       }
     }
@@ -50,6 +52,7 @@ public final class UnreferencedFiles {
     return !named.contains(path)
         && (isPast(path, StorageLayout.SORTED_FILES, counters.epoch(), currentEpochs)
             || isPast(path, StorageLayout.AHEAD_FILES, counters.incarnation(), neededLogs)
+            || isPast(path, StorageLayout.FLUSH_NOTES, counters.incarnation(), neededLogs)
             || isOvertaken(path)
             || isNeedlessTimeMark(path)
             || isPast(path, StorageLayout.SERVER_LOGS, counters.incarnation(), neededLogs));

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Fences the logs of dead servers, and bequeaths each to the shards that it had. */
 public final class WalFencer {
   private static final Logger log = LoggerFactory.getLogger(WalFencer.class);
-  private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+  static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private final Term term;
   private final LeaseExpiries leases;
@@ -79,29 +79,40 @@ public final class WalFencer {
         () -> term.storage().salvageLog(path),
         (transaction, answer) -> {
           switch (answer) {
-            case CallResult.Replied(FencedLog left) -> {
-              salvaging.remove(order);
-              bequeath(transaction, order.server(), left::spans);
-              transaction.change(
-                  new ClusterChange.LogSalvaged(
-                      order.server(),
-                      order.operation(),
-                      left.spans(),
-                      order.tailGivenUp(),
-                      order.lostRuns()));
-              log.warn(
-                  "Going on with what is left of {}: {} of the entries from {} to {}",
-                  path,
-                  left.spans().stream().mapToLong(span -> span.end() - span.first()).sum(),
-                  left.first(),
-                  left.end());
-            }
+            case CallResult.Replied(FencedLog left) ->
+                new FlushNoteReader(
+                        term,
+                        order.server(),
+                        order.tailGivenUp(),
+                        later -> salvaged(later, order, left))
+                    .start(transaction);
             case CallResult.Failed(Throwable cause) -> {
               log.warn("Cannot salvage {} yet: {}", path, cause.toString());
               transaction.after(RETRY.after(attempt), _ -> salvage(order, attempt + 1));
             }
           }
         });
+  }
+
+  private void salvaged(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      Effect.SalvageLog order,
+      FencedLog left) {
+    salvaging.remove(order);
+    bequeath(transaction, order.server(), left::spans);
+    transaction.change(
+        new ClusterChange.LogSalvaged(
+            order.server(),
+            order.operation(),
+            left.spans(),
+            order.tailGivenUp(),
+            order.lostRuns()));
+    log.warn(
+        "Going on with what is left of {}: {} of the entries from {} to {}",
+        StorageLayout.serverLog(order.server().value()),
+        left.spans().stream().mapToLong(span -> span.end() - span.first()).sum(),
+        left.first(),
+        left.end());
   }
 
   /** A plain fence would then count the missing entries as owed. */
@@ -124,9 +135,8 @@ public final class WalFencer {
           switch (answer) {
             case CallResult.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              if (!isBeingSalvaged(server)) {
-                bequeath(transaction, server, () -> spansOwed(server, fenced));
-              }
+              new FlushNoteReader(term, server, false, later -> fenced(later, server, fenced))
+                  .start(transaction);
             }
             case CallResult.Failed(Throwable cause) -> {
               complain(server, path, cause, attempt);
@@ -135,6 +145,15 @@ public final class WalFencer {
             }
           }
         });
+  }
+
+  private void fenced(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      FencedLog fenced) {
+    if (!isBeingSalvaged(server)) {
+      bequeath(transaction, server, () -> spansOwed(server, fenced));
+    }
   }
 
   /** It no longer does once an operator has given the log up. */

@@ -98,7 +98,7 @@ public record Assignment(
   }
 
   Assignment recorded(long flushedCounter) {
-    require(hasLivingOwner(), "change its files");
+    require(phase != Phase.CLOSED, "change its files");
     long flushed = Math.max(flushedThrough, flushedCounter);
     return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, formerLease, crashes);
   }

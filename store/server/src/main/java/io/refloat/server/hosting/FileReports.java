@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells the coordinator of new and replaced files, for as long as that takes. A call carries the
  * oldest unanswered change of each epoch, so changes are recorded in order and many shards share
- * one record. While no coordinator answers, the bound on the log's length also bounds this queue.
+ * one record. While no coordinator answers, this queue grows by some hundred bytes for each file,
+ * until the disks are full.
  */
 public final class FileReports {
   private static final Logger log = LoggerFactory.getLogger(FileReports.class);

@@ -1,10 +1,12 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.control.FileChange;
 import io.refloat.server.wal.WalPosition;
 import io.refloat.shard.Edit;
-import io.refloat.shard.FileChange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far one shard's edits have come. An edit is first only in the log; then <em>written</em> to a
  * file, which frees its memory; and then <em>recorded</em>, when the coordinator knows of that
- * file. Only then may the log lose it, or a flush or close be called done.
+ * file. Only then may a flush or close be called done. The log may lose it once it is
+ * <em>saved</em>: recorded, or else listed in a flush note, from which a recovery would record it.
  */
 public final class FlushTracker {
   private final Environment environment;
@@ -20,6 +23,7 @@ public final class FlushTracker {
   private final long openedNanos;
   private final boolean hasBequests;
   private final List<Wait> waits = new ArrayList<>();
+  private final Deque<Report> reports = new ArrayDeque<>();
   private long gatheredNanos;
   private long replayBytes;
   private long replayEdits;
@@ -27,6 +31,17 @@ public final class FlushTracker {
   private FlushWatermark written;
   private FlushWatermark recorded;
   private volatile long lastChange;
+  private FlushWatermark saved;
+
+  /** The number of the last change that is in a flush note. */
+  private long notedNumber;
+
+  /** A flush or compaction that the coordinator has not confirmed. */
+  public record Report(FileChange change, long sinceNanos) {
+    private FlushWatermark watermark() {
+      return new FlushWatermark(change.getFlushedThrough(), change.getInheritanceFlushed());
+    }
+  }
 
   FlushTracker(ShardAssignment assignment, Environment environment) {
     hasBequests = !assignment.bequests().isEmpty();
@@ -36,6 +51,7 @@ public final class FlushTracker {
     gatheredNanos = openedNanos;
     written = new FlushWatermark(0, !hasBequests);
     recorded = written;
+    saved = written;
   }
 
   /** This epoch's edits that are in no file, if any. */
@@ -46,6 +62,34 @@ public final class FlushTracker {
   /** This epoch's edits that are in no recorded file, if any. */
   public synchronized UnflushedWalBytes.@Nullable Tail unrecorded() {
     return backlog.after(recorded.counter());
+  }
+
+  /** This epoch's edits that a recovery would find in no file, if any. */
+  public synchronized UnflushedWalBytes.@Nullable Tail unsaved() {
+    return backlog.after(saved.counter());
+  }
+
+  /** In order. One that the coordinator has refused stays, since the recovery may need it. */
+  public synchronized List<Report> unrecordedReports() {
+    return List.copyOf(reports);
+  }
+
+  /** Whether a report has waited since before {@code nanos}, and some report is in no note. */
+  public synchronized boolean hasUnnotedReports(long nanos) {
+    return !reports.isEmpty()
+        && reports.getFirst().sinceNanos - nanos < 0
+        && reports.getLast().change.getNumber() > notedNumber;
+  }
+
+  /** A flush note is durable, with every unrecorded report up to {@code last}. */
+  public synchronized void noted(Report last) {
+    notedNumber = last.change.getNumber();
+    saved = saved.raisedTo(last.watermark());
+  }
+
+  /** Whether a recovery would need a flush note for this shard. */
+  public synchronized boolean dependsOnNote() {
+    return !reports.isEmpty() && reports.getFirst().change.getNumber() <= notedNumber;
   }
 
   /** The size in the log of what a flush would write, replayed edits included. */
@@ -119,13 +163,16 @@ public final class FlushTracker {
     backlog.endRun();
   }
 
-  synchronized void written(FileChange change) {
-    written = written.raisedTo(watermarkOf(change));
+  synchronized void written(Report report) {
+    reports.add(report);
+    written = written.raisedTo(report.watermark());
   }
 
-  void recorded(FileChange change) {
+  void recorded(Report report) {
     synchronized (this) {
-      recorded = recorded.raisedTo(watermarkOf(change));
+      reports.remove(report);
+      recorded = recorded.raisedTo(report.watermark());
+      saved = saved.raisedTo(recorded);
       backlog.forgetThrough(recorded.counter());
     }
     releaseWaits();
@@ -158,10 +205,6 @@ public final class FlushTracker {
     UnflushedWalBytes.Tail tail = backlog.after(mark.counter());
     return (tail == null ? 0 : tail.bytes())
         + (mark.inheritance() ? 0 : replayBytes + inheritedRunBytes);
-  }
-
-  private static FlushWatermark watermarkOf(FileChange change) {
-    return new FlushWatermark(change.flushedThrough(), change.inheritanceFlushed());
   }
 
   private record Wait(FlushWatermark goal, CompletableFuture<Void> reached) {}

@@ -385,21 +385,25 @@ public final class HostedShard {
 
     @Override
     public void filesChanged(FileChange change) {
-      ledger.written(change);
-      var report = new CompletableFuture<Boolean>();
-      lastReport = report;
+      var report =
+          new FlushTracker.Report(
+              ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
+              host.lifetime().environment().nanos());
+      ledger.written(report);
+      var answer = new CompletableFuture<Boolean>();
+      lastReport = answer;
       host.reports()
           .report(
-              ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
+              report.change(),
               isRecorded -> {
-                answered(change, isRecorded);
-                report.complete(isRecorded);
+                answered(report, isRecorded);
+                answer.complete(isRecorded);
               });
     }
 
-    private void answered(FileChange change, boolean isRecorded) {
+    private void answered(FlushTracker.Report report, boolean isRecorded) {
       if (isRecorded) {
-        ledger.recorded(change);
+        ledger.recorded(report);
       } else if (phase != Phase.GONE) {
         host.lifetime().end("the coordinator has ended " + epoch() + ", which it still served");
       }

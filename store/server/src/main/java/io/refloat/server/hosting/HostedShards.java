@@ -21,13 +21,13 @@ public final class HostedShards {
     return Collections.unmodifiableCollection(byId.values());
   }
 
-  /** Before this, {@code log} holds and will hold no edit that is not in a recorded flush. */
+  /** Before this, {@code log} holds and will hold no edit that is not in a saved flush. */
   public WalPosition oldestNeededIn(WriteAheadLog log) {
     // The end is read first: an edit that the loop misses was added to the log after that.
     WalPosition oldest = log.end();
     for (HostedShard shard : byId.values()) {
-      UnflushedWalBytes.Tail unrecorded = shard.ledger().unrecorded();
-      oldest = unrecorded == null ? oldest : oldest.orEarlier(unrecorded.from());
+      UnflushedWalBytes.Tail unsaved = shard.ledger().unsaved();
+      oldest = unsaved == null ? oldest : oldest.orEarlier(unsaved.from());
     }
     return oldest;
   }

@@ -10,8 +10,9 @@ import java.time.Duration;
  * when the server is lost. Each shard adds up to a quarter to {@code logBytes} and {@code age}.
  *
  * @param memoryBytes of all memory tables together; the limit is a third more
- * @param logBytes from the oldest edit that is in no recorded file; the limit is twice that
- * @param shardBytes of one shard's edits that are in no recorded file; the limit is four times that
+ * @param logBytes from the oldest edit that is in no recorded or noted file; the limit is twice
+ *     that
+ * @param shardBytes of one shard's edits that are in no such file; the limit is four times that
  * @param age of a shard's oldest unflushed edit
  * @param logIsFixed whether {@code logBytes} holds even where storage, being nearly full, asks for
  *     less
@@ -62,6 +63,11 @@ public record FlushThresholds(
   /** Shards that began together then flush at different intervals, and so drift apart for good. */
   private static long stretched(long threshold, Epoch epoch) {
     return threshold + (long) (threshold * ShardJitter.of(epoch.value()) * MOST_STRETCH);
+  }
+
+  /** After every shard that held the log so far back has flushed, and before writes are refused. */
+  long logBytesToNote() {
+    return logBytes + logBytes / 2;
   }
 
   long logLimit() {

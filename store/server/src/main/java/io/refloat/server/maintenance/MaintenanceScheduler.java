@@ -301,8 +301,8 @@ public final class MaintenanceScheduler {
 
   /** Replayed edits do not count, or a shard would come back from a recovery refusing writes. */
   private @Nullable String overloadOf(ShardSample sight) {
-    UnflushedWalBytes.Tail unrecorded = sight.hosted().ledger().unrecorded();
-    if (unrecorded != null && unrecorded.bytes() >= thresholds.shardLimit()) {
+    UnflushedWalBytes.Tail unsaved = sight.hosted().ledger().unsaved();
+    if (unsaved != null && unsaved.bytes() >= thresholds.shardLimit()) {
       return "the shard has too many unflushed edits";
     }
     if (sight.files() >= MAX_FILES_PER_SHARD && sight.shard().needsCompaction()) {

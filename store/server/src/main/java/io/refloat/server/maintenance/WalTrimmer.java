@@ -8,9 +8,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Drops the start of the log, as far as the coordinator has recorded files or runs that cover it.
- */
+/** Drops the start of the log, as far as a recovery would find files or runs that cover it. */
 public final class WalTrimmer {
   private static final Logger log = LoggerFactory.getLogger(WalTrimmer.class);
 

@@ -21,13 +21,16 @@ import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +84,41 @@ class AbandonDamagedLogTest {
 
             assertThat(table.get("in-a-run")).isPresent();
             assertThat(table.get("in-the-tail")).isPresent();
+          }
+        });
+  }
+
+  /** The note stands in for no edit here, so giving it up costs none. */
+  @Test
+  void aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Map<String, ByteString> rows = write(client.table("t"));
+            ServerLocation owner = ownerOf(admin);
+            String log = StorageLayout.serverLog(owner.getIncarnation());
+            var note = new StoragePath(StorageLayout.flushNote(owner.getIncarnation(), 1));
+            try (FileWriter file = store.storage().createFile(note)) {
+              var empty = RecordFilesRequest.newBuilder().setIncarnation(owner.getIncarnation());
+              file.write(ByteBuffer.wrap(empty.build().toByteArray()));
+              file.commit();
+            }
+            damage(note, 0, store.files());
+            store.host(owner.getName()).kill();
+            simulation.driver().sleep(WAIT);
+            assertThat(admin.status().getOfflineShards()).isOne();
+            assertThat(admin.losses(true).getFirstList())
+                .map(LostFile::getPath)
+                .containsExactly(log);
+
+            admin.run(OperationRequest.abandonLost(List.of(log)));
+
+            assertThat(read(client.table("t"))).isEqualTo(rows);
           }
         });
   }

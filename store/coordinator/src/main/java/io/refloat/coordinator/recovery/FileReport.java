@@ -1,7 +1,8 @@
-package io.refloat.coordinator.api;
+package io.refloat.coordinator.recovery;
 
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
@@ -23,11 +24,24 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A server's word that it has flushed or compacted a shard, which counts once it is recorded. */
-record FileReport(
-    AssignmentEpoch epoch, long number, ClusterChange.FilesChanged change, List<String> abandoned) {
+/**
+ * A server's word that it has flushed or compacted a shard, in a call or in a flush note. It counts
+ * once it is recorded.
+ *
+ * @param noted whether it is from the flush note of a server whose log has been fenced
+ */
+public record FileReport(
+    AssignmentEpoch epoch,
+    long number,
+    ClusterChange.FilesChanged change,
+    List<String> abandoned,
+    boolean noted) {
 
-  static FileReport of(FileChange message) {
+  public static FileReport of(FileChange message) {
+    return of(message, false);
+  }
+
+  static FileReport of(FileChange message, boolean noted) {
     var change =
         new ClusterChange.FilesChanged(
             new ShardId(message.getShardId()),
@@ -40,7 +54,8 @@ record FileReport(
             new AssignmentEpoch(message.getEpoch()),
             message.getNumber(),
             change,
-            List.copyOf(message.getAbandonedList()));
+            List.copyOf(message.getAbandonedList()),
+            noted);
     // The sweep goes by names, and would delete a file that was reported under another epoch.
     String folder = StorageLayout.SORTED_FILES + message.getEpoch() + "/";
     report
@@ -50,7 +65,7 @@ record FileReport(
   }
 
   /** Throws if any report cannot be applied, so that a bad request changes nothing. */
-  static void checkAll(List<FileReport> reports, IncarnationId server, ClusterState state) {
+  public static void checkAll(List<FileReport> reports, IncarnationId server, ClusterState state) {
     var reached = new HashMap<ShardId, Long>();
     for (FileReport report : reports) {
       ShardState shard = report.shardOf(server, state).orElse(null);
@@ -67,7 +82,7 @@ record FileReport(
   }
 
   /** Records the change, unless that has been done. False if the epoch is over. */
-  boolean record(
+  public boolean record(
       Transaction<ClusterState, ClusterChange, Effect> transaction, IncarnationId server) {
     Optional<ShardState> shard = shardOf(server, transaction.state());
     if (shard.isPresent() && number > shard.get().assignment().changesRecorded()) {
@@ -94,7 +109,11 @@ record FileReport(
   private Optional<ShardState> shardOf(IncarnationId server, ClusterState state) {
     return state
         .findShard(change.shard())
-        .filter(shard -> shard.assignment().hasLivingOwner())
+        .filter(
+            shard ->
+                noted
+                    ? shard.phase() == Assignment.Phase.RECOVERING
+                    : shard.assignment().hasLivingOwner())
         .filter(shard -> shard.epoch().equals(epoch) && shard.server().equals(server));
   }
 

@@ -1,0 +1,103 @@
+package io.refloat.coordinator.recovery;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.refloat.coordinator.core.CallResult;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.StoragePath;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the flushes and compactions that one dead server made while no coordinator answered. It
+ * listed them in a flush note before it trimmed their edits from its log, so the notes must be
+ * looked for after the fence, and recorded before the log is handed on. A later coordinator may
+ * safely begin again, since reports are numbered.
+ *
+ * @param passOverLost whether an operator has given up the notes that storage has lost
+ * @param then is run once all is recorded
+ */
+record FlushNoteReader(
+    Term term,
+    IncarnationId server,
+    boolean passOverLost,
+    Consumer<Transaction<ClusterState, ClusterChange, Effect>> then) {
+  private static final Logger log = LoggerFactory.getLogger(FlushNoteReader.class);
+
+  /** So that they fit in an entry of the procedure log, and hold up no turn of the core. */
+  private static final int REPORTS_PER_TURN = 64;
+
+  void start(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    read(transaction, 1);
+  }
+
+  private void read(Transaction<ClusterState, ClusterChange, Effect> transaction, int attempt) {
+    if (transaction.state().shardsOn(server).isEmpty()) {
+      then.accept(transaction);
+      return;
+    }
+    term.inBackground(
+        "read a flush note",
+        this::readNewest,
+        (later, answer) -> {
+          switch (answer) {
+            case CallResult.Replied(List<FileReport> reports) -> record(later, reports);
+            case CallResult.Failed(Throwable cause) -> {
+              log.warn("Cannot read the flush note of {} yet: {}", server, cause.toString());
+              later.after(WalFencer.RETRY.after(attempt), next -> read(next, attempt + 1));
+            }
+          }
+        });
+  }
+
+  private List<FileReport> readNewest() {
+    String folder = StorageLayout.flushNoteFolder(server.value());
+    for (String after = folder; ; ) {
+      List<StoragePath> next = term.storage().list(folder, after, 1);
+      if (next.isEmpty()) {
+        return List.of();
+      }
+      StoragePath note = next.getFirst();
+      if (!passOverLost
+          || term.storage().listLost(after, 1).stream().noneMatch(it -> it.path().equals(note))) {
+        log.info("Recording the flushes that {} had noted in {}", server, note);
+        return reportsIn(note);
+      }
+      after = note.name();
+    }
+  }
+
+  private List<FileReport> reportsIn(StoragePath note) {
+    FileReader file = term.storage().openFile(note);
+    try {
+      return RecordFilesRequest.parseFrom(file.read(0, Math.toIntExact(file.length())))
+          .getChangesList()
+          .stream()
+          .map(change -> FileReport.of(change, true))
+          .toList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(note + " is malformed", e);
+    }
+  }
+
+  private void record(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<FileReport> reports) {
+    List<FileReport> now = reports.subList(0, Math.min(reports.size(), REPORTS_PER_TURN));
+    FileReport.checkAll(now, server, transaction.state());
+    now.forEach(report -> report.record(transaction, server));
+    if (now.size() == reports.size()) {
+      then.accept(transaction);
+    } else {
+      term.engine().post(next -> record(next, reports.subList(now.size(), reports.size())));
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.refloat.drill.simulated;
+
+import static io.refloat.client.OperationRequest.createTable;
+import static io.refloat.client.OperationRequest.evenHexSplits;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Family;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import io.refloat.client.Table;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.server.maintenance.FlushThresholds;
+import io.refloat.simulation.Links;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Clients write many times what a server's log may hold while no coordinator runs. Whatever crashes
+ * then, every acknowledged write is there once.
+ */
+class NoCoordinatorTest {
+  private static final int LOG_BYTES = 40_000;
+  private static final int WRITES = 300;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Knobs KNOBS =
+      new Knobs(
+          3,
+          1,
+          1,
+          0,
+          Duration.ZERO,
+          new FlushThresholds(16 << 20, LOG_BYTES, 8_000, Duration.ofHours(1)),
+          250_000,
+          Duration.ofMillis(3),
+          Duration.ofSeconds(5),
+          PATIENCE,
+          PATIENCE,
+          new CheckpointPolicy(1, Duration.ofMillis(200)),
+          0,
+          Timeouts.DEFAULT);
+
+  @Test
+  void theLogStaysShortAndTheNotesGoOnceACoordinatorIsBack() {
+    run(
+        1,
+        outage -> {
+          outage.write(3 * WRITES);
+          assertThat(outage.notes()).isNotEmpty();
+
+          outage.coordinator.revive();
+          outage.store.simulation.await(
+              "the notes are deleted", PATIENCE, () -> outage.notes().isEmpty());
+
+          assertThat(outage.client.admin().status().getRecoveriesList()).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theLossOfEveryServerLeavesLittleToReplay(long seed) {
+    run(
+        seed,
+        outage -> {
+          outage.write(3 * WRITES);
+
+          outage.restartAllAndCheck();
+
+          assertThat(outage.client.admin().status().getRecoveriesList())
+              .hasSize(3)
+              .allMatch(it -> it.getLogBytes() < 3 * LOG_BYTES);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("steps")
+  void theServersCrashJustBeforeOrAfterACallThatWritesANote(int step) {
+    run(
+        step,
+        outage -> {
+          var calls = new AtomicInteger();
+          for (Member<?> server : outage.store.servers) {
+            server.tripwire =
+                (_, name) -> {
+                  boolean due =
+                      name.startsWith(StorageLayout.FLUSH_NOTES) && calls.incrementAndGet() == step;
+                  if (due) {
+                    outage.store.servers.forEach(Member::kill);
+                  }
+                  return due;
+                };
+          }
+          assertThatThrownBy(() -> outage.write(10 * WRITES)).isInstanceOf(RefloatException.class);
+          assertThat(calls).hasValueGreaterThanOrEqualTo(step);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("steps")
+  void theNextCoordinatorCrashesWhileItRecordsTheNotes(int step) {
+    run(
+        step,
+        outage -> {
+          outage.write(WRITES);
+          var calls = new AtomicInteger();
+          outage.coordinator.tripwire =
+              (_, name) -> {
+                boolean counts = calls.get() > 0 || name.startsWith(StorageLayout.FLUSH_NOTES);
+                boolean due = counts && calls.incrementAndGet() == step;
+                if (due) {
+                  outage.coordinator.kill();
+                }
+                return due;
+              };
+          outage.restartAll();
+          outage.store.simulation.await("it has crashed", PATIENCE, () -> calls.get() >= step);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aServerThatGoesOnNotingWhileItIsEvictedLosesNothing(long seed) {
+    run(
+        seed,
+        outage -> {
+          outage.write(WRITES);
+          Links links = outage.store.simulation.links();
+          links.cut(outage.busiest, outage.coordinator.host);
+          links.cut(outage.coordinator.host, outage.busiest);
+          outage.coordinator.revive();
+
+          outage.write(WRITES);
+
+          assertThat(outage.client.admin().status().getRecoveriesList()).hasSize(1);
+          links.heal();
+        });
+  }
+
+  @Test
+  void aSweepBeforeTheNotesAreReadLeavesTheirFiles() {
+    run(
+        1,
+        outage -> {
+          outage.write(WRITES);
+          var swept = new CompletableFuture<Boolean>();
+          outage.coordinator.tripwire =
+              (_, name) -> name.matches(StorageLayout.FLUSH_NOTES + ".+") && swept.join();
+          outage.restartAll();
+          outage.store.simulation.driver().sleep(Duration.ofMinutes(6));
+          swept.complete(false);
+        });
+  }
+
+  static IntStream steps() {
+    return IntStream.rangeClosed(1, 14);
+  }
+
+  private interface Script {
+    void run(Outage outage) throws InterruptedException;
+  }
+
+  private static void run(long seed, Script script) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var outage = new Outage(new SimulatedStore(simulation, KNOBS));
+          outage.write(30);
+          outage.coordinator.kill();
+          script.run(outage);
+          outage.restartAllAndCheck();
+        });
+  }
+
+  /** A table of twelve shards, the first of which gets half of the writes. */
+  private static final class Outage {
+    final SimulatedStore store;
+    final Member<?> coordinator;
+    final RefloatClient client;
+    final String busiest;
+    private final Table table;
+    private final Set<String> acknowledged = new TreeSet<>();
+    private final Set<String> sent = new TreeSet<>();
+
+    Outage(SimulatedStore store) throws InterruptedException {
+      this.store = store;
+      coordinator = store.coordinators.getFirst();
+      client = store.connect(Duration.ofSeconds(20));
+      store.simulation.driver().sleep(Duration.ofSeconds(3));
+      client.admin().run(createTable("t", List.of(Family.named("f")), evenHexSplits(12)));
+      table = client.table("t");
+      busiest = requireNonNull(client.admin().shards("t").getFirst().server()).getName();
+      new Watchdog(store).start();
+    }
+
+    void write(int count) throws InterruptedException {
+      RandomGenerator random = store.simulation.random();
+      for (int i = 0; i < count; i++) {
+        String row = "%08x-%d".formatted(random.nextBoolean() ? 0 : random.nextInt(), sent.size());
+        sent.add(row);
+        table.write(
+            RowChange.of(row)
+                .put("f", "q", "v".repeat(1_000))
+                .increment("f", ByteString.copyFromUtf8("n"), 1));
+        acknowledged.add(row);
+        store.simulation.driver().sleep(Duration.ofMillis(20));
+      }
+    }
+
+    List<StoragePath> notes() {
+      return store.storage.list(StorageLayout.FLUSH_NOTES, "", 1);
+    }
+
+    void restartAll() {
+      store.all().forEach(Member::kill);
+      store.all().forEach(Member::revive);
+    }
+
+    void restartAllAndCheck() {
+      restartAll();
+      var found = new TreeSet<String>();
+      for (Row row : table.scan(Scan.all())) {
+        found.add(row.key().toStringUtf8());
+        assertThat(row.cells()).hasSize(2);
+        assertThat(row.cells().getFirst().value().asReadOnlyByteBuffer().getLong()).isOne();
+      }
+      assertThat(found).containsAll(acknowledged).isSubsetOf(sent);
+    }
+  }
+}
