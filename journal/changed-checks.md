@@ -169,6 +169,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bug-expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |
 | `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` (K39) | A known bug, with plain addresses | Must pass, with the cluster's id | The change: printed addresses carry the id. The same assertion. With plain addresses [no client could pass](bug-coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell), which the fault model now says |
 | `QueuedAlterations`, a part of chaos | Set an age without `--yes` | Gives `--yes` | The change: the command would be refused, and the check then skipped. The same assertion |
+| `CellLinesFuzz` | Allowed `CommandFailure` | Allows `BadLineException` instead | The change: a bad line has a type of its own. As strict |
 | `ClusterIdOptionTest` | Called `check` | Calls `guard`, which replaces it | The same refusal, and it also asserts that the network is bound |
 | `SalvageTest`'s set-up (F15) | Salvaged at once | Gives the operator's order first | The change: a salvage now needs one. The same assertions |
 | `AbandonDamagedLogTest` (F15), `MovedNodeTest` (F16), `RunningTimeTest` (C48's first test) | Known bugs | Must pass. The first has more cases | Stricter |

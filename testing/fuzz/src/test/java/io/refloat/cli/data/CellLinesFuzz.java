@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.fuzz.FuzzTarget;
+import io.refloat.protocol.TextLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class CellLinesFuzz implements FuzzTarget {
       for (CellLines.Line line = lines.next(); line != null; line = lines.next()) {
         assertThat(line.row()).isNotEmpty();
       }
-    } catch (CommandFailure _) {
+    } catch (TextLines.BadLineException _) {
       // It names the line.
     }
     ByteString value = ByteString.copyFrom(input);
