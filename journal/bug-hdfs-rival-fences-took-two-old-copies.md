@@ -31,3 +31,10 @@ It also widened [E22](bug-hdfs-clock-set-back-lets-a-short-copy-count.md). A riv
 2. Any other failure of a copy, short of a timeout, is tried once more. A rival that closes a copy moves its files, which by reading can fail a read in other words, and a copy is closed only once. No test forces that race.
    We did not make every refusal count as a rival's, since one bad disk would then stop a fence for good.
 3. No fence ends below [the length that the NameNode has on record](bug-two-old-disks-look-like-a-shorter-log.md), whatever kept it from the whole copy. The tests above erase that record, so that they still test the first two.
+
+## Afterwards
+
+With the record erased, the review's program found every entry in 40 logs of each kind. `HdfsRestartTest` passed in both of its runs.
+
+Another test, `HdfsDefaultsTest.aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes`, missed its 5 s once, beside other tests' clusters on four cores. Both writers had found the hung disk in time. We did not trace why an append still waited.
+It passed five other runs, and four on the code from before these changes, which is too few to tell whether they brought it. The test is unchanged.
