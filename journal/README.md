@@ -143,6 +143,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The history checker: make the workload easy, so that the check can be exact](checker-design.md)
 - [Checking the whole data model against a simple one](checking-the-data-model.md)
 - [A hostile client](hostile-client.md)
+- [An independent test of plain use and the gateway](independent-test-of-plain-use.md)
 - [An independent hunt for wrong answers](independent-hunt-answers.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [The storage drill: checking the file service from outside](storage-drill.md)
@@ -344,7 +345,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | fixed |
 | G23 | [A gateway's scan for a rare column does not say how far it has come](bug-gateway-scan-shows-no-progress.md) | fixed |
 | G24 | [Through a gateway, a very large batch for one row never ends](bug-large-batch-for-one-row-never-ends.md) | fixed |
-| K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | fixed |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | U8 | [A gateway took a misspelt family for an empty one](bug-misspelt-family-read-as-empty.md) | fixed |
 | G40 (a fault of the drills) | [A drill called a request invalid when its gateway died](bug-drill-called-a-closed-connection-invalid.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |

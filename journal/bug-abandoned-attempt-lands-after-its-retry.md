@@ -1,10 +1,10 @@
 # Through a gateway, an abandoned attempt can land after its retry
 
-Id: K18. Status: fixed.
+Id: K18. Status: open in part.
 
 Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
 
-An attempt is no longer begun after its deadline. [What remains](#what-is-bigtables-own) follows from Bigtable's protocol.
+An attempt is no longer begun after its deadline where its delay can be measured. Of the rest, one case [follows from Bigtable's protocol](#what-is-bigtables-own), and others [have a cure](#what-has-a-cure).
 
 ## How it showed
 
@@ -55,11 +55,23 @@ A gateway without a reading from the last 10 s is refused with one, which costs 
 ## What is Bigtable's own
 
 Take two histories. In one, a delete is held up, its caller sends it again and writes a value, and then the first arrives. In the other, that first delete is another caller's, and still awaited.
-A request has no id, so only its deadline can tell them apart. It cannot in these cases:
+A request has no id, so only its deadline can tell them apart. We held that it cannot in these cases, of which only the first stands whole:
 
 - The caller gave up *before* the deadline, because its connection broke or it cancelled. `AbandonedAttemptTest.anAttemptThatIsGivenUpBeforeItsDeadlineCanStillLandAfterItsRetry` shows it.
 - The client does not say when it began, as with Node's and with every change to a table. The timeout then counts from the arrival at the gateway.
 - The clocks mislead: the caller's is set forward just before the attempt, a proxy puts callers with different clocks on one connection, or the receiving machine is suspended so that its monotonic clock stands still.
+
+## What has a cure
+
+[An independent test](independent-test-of-plain-use.md) found a case that the list lacks. A connection starts from equal clocks, so a clock that is *steadily* ahead hides as much delay in the connection's first write.
+A real gateway applied a delete that had a timeout of 5 s and was 6 s old, from a clock 10 s ahead. With a right clock it refused it. `HeldUpAttemptTest.theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline` is the known bug.
+
+The argument also assumed that only the caller's clock can bound an attempt's age. Neither of these needs it, and neither has been built:
+
+| cure | covers | cost |
+|---|---|---|
+| Ask a connection's first write to come again with a cookie, unless the connection is new | The clock that is ahead. Done for every write, also clocks that jump, and proxies | A round trip for each write so treated |
+| Send an HTTP/2 `PING` when a write arrives, and begin it only after the answer | Node's client and changes to tables. A caller that has given up has sent its reset before that answer. It does not reach through a proxy that ends HTTP/2, and leaves the way from the gateway to the server | A round trip, and gRPC's server has no public call for it |
 
 ## Other ways that we weighed for the part between a gateway and a server
 

@@ -1,6 +1,6 @@
 # One blocking call in a callback stopped requests for 70 s
 
-Id: U9. Status: fixed.
+Id: U9. Status: open in part.
 
 Found by: trying what users of like systems have met.
 
@@ -19,6 +19,6 @@ The callback ran on an event loop that the whole process shares, and waited for 
 
 Blocking calls look at the mark before they send, so a refused write has no effect. `ReplyFuture` also refuses `join` and `get`, which are the same mistake.
 
-A callback that blocks on something else, such as a lock, a sleep, a wait with its own timeout or a future from `allOf`, is not noticed. One that is added after its future has completed runs on the caller's thread, and works.
+A callback that blocks on something else, such as a lock, a sleep or a future from `allOf`, is not noticed. With `allOf(...).join()` over 30 reads, [the 70 s were still there](independent-test-of-plain-use.md). The first option would cure that. One that is added after its future has completed runs on the caller's thread, and works.
 
-Test: `CallbackTest`.
+Tests: `CallbackTest`, and for the known bug `StoreCommandsTest.aCallbackThatWaitsForAllOfItsReadsGetsThem`.

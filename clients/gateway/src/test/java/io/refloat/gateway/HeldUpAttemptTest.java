@@ -9,6 +9,7 @@ import com.google.bigtable.v2.FeatureFlags;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
@@ -42,10 +43,21 @@ class HeldUpAttemptTest {
 
   @Test
   void theFirstAttemptOfAConnectionIsNotAppliedAfterItsDeadline() {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(0);
+  }
+
+  @Test
+  @KnownBug(id = "K18", failsWith = "Expecting empty but was: [\"held up\"]")
+  void theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline() {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(15);
+  }
+
+  private static void assertTheFirstAttemptIsRefusedAtItsDeadline(long secondsAhead) {
     Simulation.run(
         1,
         simulation -> {
           var caller = new Caller(simulation);
+          caller.secondsAhead = secondsAhead;
           Metadata attempt = caller.beginAttempt();
           simulation.driver().sleep(ofSeconds(20));
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.protocol.TextLines;
+import io.refloat.protocol.table.Granularity;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class CellLinesFuzz implements FuzzTarget {
   @Override
   public void decode(byte[] input) throws IOException {
     try {
-      var lines = new CellLines(new ByteArrayInputStream(input), Set.of("f"));
+      var lines = new CellLines(new ByteArrayInputStream(input), Set.of("f"), Granularity.MICROS);
       for (CellLines.Line line = lines.next(); line != null; line = lines.next()) {
         assertThat(line.row()).isNotEmpty();
       }
@@ -29,7 +30,8 @@ public final class CellLinesFuzz implements FuzzTarget {
     }
     ByteString value = ByteString.copyFrom(input);
     byte[] printed = ("r\tf:\t" + Escapes.escape(value) + "\n").getBytes(UTF_8);
-    CellLines.Line read = new CellLines(new ByteArrayInputStream(printed), Set.of("f")).next();
+    CellLines.Line read =
+        new CellLines(new ByteArrayInputStream(printed), Set.of("f"), Granularity.MICROS).next();
     assertThat(Objects.requireNonNull(read).value().toByteArray()).isEqualTo(input);
   }
 

@@ -6,6 +6,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.TextLines;
+import io.refloat.protocol.table.Granularity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalLong;
@@ -25,6 +26,7 @@ final class CellLines {
 
   private final TextLines lines;
   private final Set<String> families;
+  private final Granularity granularity;
 
   record Line(
       ByteString row,
@@ -47,9 +49,10 @@ final class CellLines {
     }
   }
 
-  CellLines(InputStream in, Set<String> families) {
+  CellLines(InputStream in, Set<String> families, Granularity granularity) {
     this.lines = new TextLines(in, MAX_LINE_BYTES);
     this.families = families;
+    this.granularity = granularity;
   }
 
   /** Null at the end. Throws {@link TextLines.BadLineException}. */
@@ -95,10 +98,18 @@ final class CellLines {
             family,
             Escapes.argument(fields[1].substring(colon + 1)),
             Escapes.argument(fields[2]),
-            timed ? OptionalLong.of(microsOf(fields[3], picked)) : OptionalLong.empty(),
+            timed ? OptionalLong.of(storable(microsOf(fields[3], picked))) : OptionalLong.empty(),
             picked);
     var _ = line.addTo(RowChange.of(line.row())); // checks the sizes
     return line;
+  }
+
+  private long storable(long micros) {
+    if (granularity == Granularity.MILLIS && micros % 1_000 != 0) {
+      throw new IllegalArgumentException(
+          "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000");
+    }
+    return micros;
   }
 
   private static long microsOf(String field, boolean picked) {

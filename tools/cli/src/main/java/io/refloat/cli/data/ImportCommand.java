@@ -48,19 +48,20 @@ public final class ImportCommand extends ClientCommand {
   @Override
   protected void run(RefloatClient client) throws IOException {
     TableInfo target = client.admin().table(table);
-    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
     var file = Files.createTempFile("refloat-import", ".tsv");
     try (var spool = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
       output().progress("reading");
       System.in.transferTo(Channels.newOutputStream(spool));
-      long cells = check(linesOf(spool, families));
-      write(client.table(table).pinnedTo(target.id()), linesOf(spool, families), cells);
+      long cells = check(linesOf(spool, target));
+      write(client.table(table).pinnedTo(target.id()), linesOf(spool, target), cells);
       output().result(Map.of("cells", cells), () -> "Imported " + cells + " cell(s).");
     }
   }
 
-  private static CellLines linesOf(FileChannel spool, Set<String> families) throws IOException {
-    return new CellLines(Channels.newInputStream(spool.position(0)), families);
+  private static CellLines linesOf(FileChannel spool, TableInfo target) throws IOException {
+    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
+    return new CellLines(
+        Channels.newInputStream(spool.position(0)), families, target.granularity());
   }
 
   private long check(CellLines lines) throws IOException {

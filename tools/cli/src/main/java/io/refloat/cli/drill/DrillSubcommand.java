@@ -7,12 +7,16 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Verdict;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterAddress;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +88,9 @@ public abstract class DrillSubcommand extends Subcommand {
     }
     Drill drill = drill();
     DrillRun.Venue venue = venue();
+    if (clusterIsOnCommandLine() && cluster() instanceof ClusterLocation.Remote(var address)) {
+      requireNamedCluster(address);
+    }
     output().note("Seed " + seed);
     var stop = new StopSignal(() -> output().failure("the drill was stopped, and has no verdict"));
     Verdict verdict;
@@ -98,6 +105,21 @@ public abstract class DrillSubcommand extends Subcommand {
     }
     if (!stop.came()) {
       report(verdict);
+    }
+  }
+
+  /** A drill's own clients are given only the coordinators. */
+  private static void requireNamedCluster(ClusterAddress address) {
+    if (address.id() == ClusterBinding.UNKNOWN) {
+      return;
+    }
+    try (var client = RefloatClient.connect(address.coordinators(), ClientOptions.DEFAULT)) {
+      long found = client.admin().status().getClusterId();
+      if (found != address.id()) {
+        throw new CommandFailure(
+            "those coordinators belong to cluster %d, not to cluster %d"
+                .formatted(found, address.id()));
+      }
     }
   }
 

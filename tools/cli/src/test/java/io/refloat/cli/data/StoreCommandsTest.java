@@ -12,12 +12,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.refloat.cli.Invocation;
 import io.refloat.client.Cell;
+import io.refloat.client.Cells;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import java.io.ByteArrayInputStream;
@@ -28,6 +30,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +84,18 @@ class StoreCommandsTest {
         .contains("millis");
     assertThat(succeed("scan series --reverse --limit 2 --tsv").out())
         .isEqualTo("9\tm:q\tv\n2\tm:q\tv\n");
+  }
+
+  @Test
+  void aTimestampThatTheTableWouldRefuseIsABadLineAndNothingIsImported() {
+    succeed("table create coarse --family m --millis");
+
+    for (String refused : List.of("@1500", "@1500s", "@-1000")) {
+      assertThat(importInto("coarse", "a\tm:q\tv\t@1000\nb\tm:q\tv\t" + refused + "\n").err())
+          .contains("line 2", "nothing was imported");
+    }
+    assertThat(succeed("scan coarse --tsv").out()).isEmpty();
+    assertThat(importInto("coarse", "a\tm:q\tv\t@1000\nb\tm:q\tv\n").exitCode()).isZero();
   }
 
   @Test
@@ -297,6 +313,38 @@ class StoreCommandsTest {
     var brief = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2));
     try (var client = RefloatClient.connect("5@" + plain, brief)) {
       assertThatThrownBy(client.admin()::tables).hasMessageContaining("belongs to cluster " + id);
+    }
+  }
+
+  @Test
+  void aDrillDoesNotBeginOnAnotherClusterThanItsAddressNames(@TempDir Path scratch) {
+    String other = "--cluster=5@" + LocalCluster.open(folder).layout().coordinators().getFirst();
+
+    var drill =
+        Invocation.inProcess(
+            "drill", "witness", other, "--for=1s", "--shards=2", "--scratch=" + scratch);
+
+    assertThat(drill.err()).contains("not to cluster 5").doesNotContain("Seed");
+  }
+
+  /** It takes real sockets, whose event loop the callback holds up. */
+  @Test
+  @KnownBug(id = "U9", failsWith = "TimeoutException")
+  void aCallbackThatWaitsForAllOfItsReadsGetsThem() {
+    succeed("table create awaited --family m");
+    try (var client = RefloatClient.connect(LocalCluster.open(folder).address().toString())) {
+      Table table = client.table("awaited");
+      ByteString row = copyFromUtf8("row");
+      Runnable callback =
+          () ->
+              CompletableFuture.allOf(table.getAsync(row, Cells.NEWEST))
+                  .orTimeout(1, TimeUnit.SECONDS)
+                  .join();
+
+      // A callback that is added after the answer has come runs on this thread, and shows nothing.
+      for (int i = 0; i < 200; i++) {
+        table.getAsync(row, Cells.NEWEST).thenRun(callback).join();
+      }
     }
   }
 
