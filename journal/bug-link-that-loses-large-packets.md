@@ -28,4 +28,8 @@ If the coordinator's own link is the bad one, every server shows the symptom and
 
 ## The tests
 
-`LargePacketsTest`, and two cases in `FailureDetectionTest`. They run in the simulation, where a lost call holds up no other. The cure has not been tried on a real link, where the small call must first find a new connection.
+`LargePacketsTest`, and two cases in `FailureDetectionTest`. They run in the simulation, where a lost call holds up no other.
+
+Over TCP the small call must first find a new connection. So we tried it once with three real servers behind proxies, which stalled a connection at its first read of over 1,448 bytes.
+With one such link a write of 4 KB took 18 s, and that server was evicted once. With all three bad for 40 s nobody was evicted, the coordinator kept its term, and small writes took at most 72 ms.
+It made a new connection to each server every 1.5 s, with a warning. The cure has not been tried with a real MTU.

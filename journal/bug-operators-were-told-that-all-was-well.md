@@ -36,4 +36,4 @@ if there is one, and otherwise the last of 45 s. A longer gap raises `RefloatNoA
 
 ## The tests
 
-`InspectionTest`, `ConsoleInBrowserTest.withEveryServerFrozenNoShardIsSaidToServe`, and `promtool test rules deploy/alerts-test.yml`, which CI does not run.
+`InspectionTest`, `ConsoleInBrowserTest.withEveryServerFrozenNoShardIsSaidToServe`, and `promtool test rules deploy/alerts-test.yml`, which CI does not run. Three of its four cases fail with the old rules.

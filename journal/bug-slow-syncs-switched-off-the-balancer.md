@@ -22,4 +22,4 @@ Now 32 samples are shared among all files by their sizes, with at least one each
 Our first try took each sample from the middle of its step. Twenty like files then all gave their quartiles, and the shard was cut at 78%. So each file is now sampled at other places.
 A longer timeout would have kept a cost that grows with the files. A sample kept with each file would help little, since a busy shard's files are mostly new.
 
-Test: `SplitKeyTest`.
+Test: `SplitKeyTest`. Both tests are simulations: the load that found these bugs has not been run again.

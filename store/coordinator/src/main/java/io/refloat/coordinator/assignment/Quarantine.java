@@ -57,8 +57,8 @@ final class Quarantine {
   private static final int CRASHES_OF_A_CULPRIT = ShardState.DEATHS_FOR_QUARANTINE + 2;
 
   /**
-   * A suspect is not tried while this many servers that crashed under it are still down. That is a
-   * third of one of Tidewell's racks, and more crashes in a row than chance is likely to bring.
+   * A suspect is not tried while this many servers that crashed under it are still down. That is
+   * more crashes in a row than chance is likely to bring.
    */
   private static final int MOST_VICTIMS = 13;
 
