@@ -324,19 +324,8 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
-        Stream.of(CatalogLayout.weakness(racksOfCatalog(all)), lackOfStandby(all))
-            .flatMap(Optional::stream)
-            .toList(),
+        CatalogLayout.weakness(racksOfCatalog(all)).stream().toList(),
         view.console().orElse(null));
-  }
-
-  private static Optional<String> lackOfStandby(List<NodeStatus> nodes) {
-    List<NodeStatus> coordinators =
-        nodes.stream().filter(it -> it.role().equals(Role.COORDINATOR.label())).toList();
-    long live = coordinators.stream().filter(it -> it.state().equals("live")).count();
-    return live == 1 && coordinators.size() > 1
-        ? Optional.of("No standby coordinator answers, so nothing would take over")
-        : Optional.empty();
   }
 
   /** A remote member does not tell its rack, but another node on its machine may. */
