@@ -122,6 +122,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## Tools
 
+- [Names that a stranger would search for](renaming.md)
+- [A quicker CI](quicker-ci.md)
 - [Instruments for a blackout of under a second](drill-instruments.md)
 - [The main job on the tables that a metrics company has](drill-real-tables.md)
 - [A probe that can show half a second](drill-cheap-probe.md)
