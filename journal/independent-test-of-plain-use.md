@@ -26,10 +26,13 @@ A tester who wrote none of the code tried the fixes up to "Record how horizons w
 | U8, A8 | With `bigtable-hbase` 2.15.6, a misspelt family in a scan, in a get of a missing row and in a predicate was `NOT_FOUND`. The families `-x` and `.d` work |
 | G10 | 17 scans and 3 gets, among them reversed, empty, with disjoint or several ranges, and with empty times. Each was right or refused |
 | G11, G12, A4 | On both granularities: 40 puts just after an increment, an append to a future version, and a delete at the shown timestamp. Also a put at 1 ms over a client's 1500 |
+| A2 | A put at 1500 with a hand-built `timestamp_origin`. A `MILLIS` table rounded the library's down and refused the user's, and a `MICROS` table kept both |
+| A scan that finds nothing | Over 60,000 rows it reported its progress six times, in order, in each direction |
+| K18 | A delete was given up at a paused gateway, the row written, and the gateway resumed. The row stayed, three times of three |
 | A batch for one row | 20,000 puts through HBase's API ended whole, on both granularities |
 | The programs that first showed U1, U4, U7, U8 and U9 | All five hold |
 
-Not tried: A2, Node's client, `bigtable-hbase` before 2.10, the progress of a long scan that finds nothing, a paused gateway or server, and a machine's `cluster-id`. The old manuals were not followed step by step.
+Not tried: Node's client, `bigtable-hbase` before 2.10, a paused server, and a machine's `cluster-id`. The old manuals were not followed step by step.
 
 ## The arguments that the rest is inherent
 
