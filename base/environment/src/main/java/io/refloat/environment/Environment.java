@@ -38,6 +38,11 @@ public interface Environment {
   /** The wall clock, which may jump either way: for display and timestamps, never for safety. */
   long wallMicros();
 
+  /** The same for all processes that share this one's kernel, and so its clocks; 0 if unknown. */
+  default long machine() {
+    return 0;
+  }
+
   /** The processor time that this process has used, or zero where that is unknown. For display. */
   default Duration cpuTime() {
     return Duration.ZERO;

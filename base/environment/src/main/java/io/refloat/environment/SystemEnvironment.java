@@ -1,8 +1,12 @@
 package io.refloat.environment;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.UUID;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** The real world. */
 final class SystemEnvironment implements Environment {
+  private static final long MACHINE = bootId();
+
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
 
   private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
@@ -35,6 +41,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public long wallMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public long machine() {
+    return MACHINE;
   }
 
   @Override
@@ -64,6 +75,16 @@ final class SystemEnvironment implements Environment {
     Thread thread = named(name, daemon(work));
     thread.start();
     return thread;
+  }
+
+  /** Containers have addresses and names of their own, but share this. Only Linux has it. */
+  private static long bootId() {
+    try {
+      String id = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+      return UUID.fromString(id.strip()).getLeastSignificantBits();
+    } catch (IOException | IllegalArgumentException unknown) {
+      return 0;
+    }
   }
 
   /** A failure must not end the thread that runs every alarm. */

@@ -82,9 +82,9 @@ public record Timeouts(
     return silence.multipliedBy(30);
   }
 
-  /** For how long a heartbeat shows that its machine has the cluster's time. */
-  public Duration clockBacking() {
-    return heartbeat().multipliedBy(3);
+  /** Monotonic clocks agree if the running times that they give are this close. */
+  public Duration clockAgreement() {
+    return silence.dividedBy(20);
   }
 
   /** How often the coordinator records the running time. */

@@ -1,6 +1,8 @@
 package io.refloat.storage;
 
+import io.refloat.environment.clock.ClockReading;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The one writer of a log. Entries are numbered from 0, in the order of the calls to append. */
 public interface LogWriter extends AutoCloseable {
@@ -22,8 +24,10 @@ public interface LogWriter extends AutoCloseable {
    * Tries to prove what a successful append does, that no fence had finished when this was called,
    * without storing anything. False proves nothing, and is all that some storage can say: the
    * caller must then append. Never blocks, and completes on a thread that must not be blocked.
+   *
+   * @param clocks is first given those of the nodes that answer, if they show any
    */
-  default CompletableFuture<Boolean> confirmUnfenced() {
+  default CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
     return CompletableFuture.completedFuture(false);
   }
 

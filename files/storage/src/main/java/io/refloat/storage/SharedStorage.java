@@ -1,9 +1,10 @@
 package io.refloat.storage;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.clock.ClockReading;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Replicated storage that every node can reach. Safe to use from any thread.
@@ -154,10 +155,12 @@ public interface SharedStorage extends AutoCloseable {
   }
 
   /**
-   * Asks the machines that hold the data what their wall clocks show, and gives {@code each} the
-   * answers as they come, on any thread. Never blocks. Storage that cannot tell gives none.
+   * Asks up to so many of the nodes that hold the data for their clocks. They are spread over
+   * machines, and are the same for every caller. Never blocks. Storage that cannot tell gives none.
    */
-  default void readClocks(Consumer<ClockReading> each) {}
+  default List<CompletableFuture<ClockReading>> readClocks(int most) {
+    return List.of();
+  }
 
   /** Every node that is or may again be part of it. Storage that is not Refloat's own has none. */
   default List<StorageNode> nodes() {

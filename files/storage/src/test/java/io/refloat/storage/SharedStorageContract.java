@@ -254,7 +254,7 @@ public abstract class SharedStorageContract {
     try (LogWriter writer = storage.createLog(path)) {
       writer.append(entry(0)).join();
       other.fenceLog(path);
-      assertThat(writer.confirmUnfenced().join()).isFalse();
+      assertThat(writer.confirmUnfenced(_ -> {}).join()).isFalse();
     }
   }
 

@@ -8,9 +8,11 @@ import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.VersionGate;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.runner.Runner;
@@ -20,8 +22,10 @@ import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinReply;
@@ -50,6 +54,7 @@ public final class Coordinator implements AutoCloseable {
   private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final KnownCoordinators known;
+  private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
   private final SharedStorage storage;
   private final VersionGate version;
@@ -79,6 +84,8 @@ public final class Coordinator implements AutoCloseable {
     seekers = new LocateWaiters(environment);
     starvation = new PauseMonitor(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
+    String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
+    clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
     this.environment = environment;
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
     // a second one started by mistake fails here without having deposed the first.
@@ -183,7 +190,7 @@ public final class Coordinator implements AutoCloseable {
         };
     var next =
         new CoordinatorLeader(
-            term, settings, known::clocks, known::all, stop, () -> leadership.set(null));
+            term, settings, clocks, known::all, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }
@@ -212,13 +219,19 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), this::join);
     add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
-    add(routes, MembershipGrpc.getWitnessMethod(), (to, it) -> to.membership.witness(it));
+    routes.add(
+        MembershipGrpc.getWitnessMethod(), _ -> CompletableFuture.completedFuture(showClocks()));
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
     add(
         routes,
         MembershipGrpc.getRecordManifestMethod(),
         (to, ask) -> to.membership.recordManifest(ask));
     return routes;
+  }
+
+  private ClockReport showClocks() {
+    CoordinatorLeader active = leadership.get();
+    return active == null ? clocks.report() : active.time.report();
   }
 
   private CompletableFuture<HeartbeatReply> heartbeat(

@@ -34,9 +34,7 @@ import io.refloat.coordinator.upgrade.VersionSurvey;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
-import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.inspection.CoordinatorStatus;
-import io.refloat.storage.ClockReading;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +54,6 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final ReportedLoads loads = new ReportedLoads();
   private final OutageRecorder outages;
   private final CoordinatorRoster roster;
-  private final Timekeeping time;
   private final LivenessMonitor vigil;
   private final AssignmentDriver assignments;
   private final Balancer balancer;
@@ -65,6 +62,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final OperationLog operationLog;
   private final Set<IncarnationId> changedServers = new LinkedHashSet<>();
 
+  final Timekeeping time;
   final MembershipService membership;
   final AdminService admin;
   final MapService maps;
@@ -75,7 +73,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   CoordinatorLeader(
       Term term,
       CoordinatorSettings settings,
-      Supplier<List<ClockReading>> coordinatorsClocks,
+      Timekeeping.Host clocks,
       Supplier<List<CoordinatorStatus>> coordinators,
       Consumer<String> stop,
       Runnable onEnd) {
@@ -89,16 +87,14 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     roster = new CoordinatorRoster(coordinators);
     metrics = new ClusterMetrics(term.metrics(), term.storage(), loads, detector);
     operationLog = new OperationLog(term.environment().metrics());
-    String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
-    time = new Timekeeping(term, coordinatorsClocks, machine, settings.trustClocks());
+    time = new Timekeeping(term, clocks, settings.trustClocks());
 
     var evictions = new Evictions(term.environment().metrics(), detector, term::nanos);
     var muster = new PlacementGate(detector, term.timeouts());
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
-    assignments =
-        new AssignmentDriver(term, detector, muster, loads, leases, tails, time::nowMicros);
+    assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
@@ -121,7 +117,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       return;
     }
     ClusterState state = transaction.state();
-    time.begin(transaction);
+    time.begin(state);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.shards().stream()
@@ -202,7 +198,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     metrics.update(transaction);
     outages.sample(transaction);
     roster.tick(transaction);
-    time.tick(transaction);
+    time.tick();
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);

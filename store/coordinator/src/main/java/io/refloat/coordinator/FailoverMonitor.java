@@ -99,7 +99,6 @@ final class FailoverMonitor implements AutoCloseable {
     var request =
         LocateRequest.newBuilder()
             .setStandby(own)
-            .setWallMicros(environment.wallMicros())
             .setKnownGeneration(Long.MAX_VALUE)
             .setWaitMillis((int) hold.toMillis())
             .build();

@@ -8,7 +8,6 @@ import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
-import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,7 +35,7 @@ final class KnownCoordinators {
 
   private volatile CoordinatorIdentity own = CoordinatorIdentity.getDefaultInstance();
 
-  private record Heard(CoordinatorIdentity identity, long nanos, long wallMicros) {}
+  private record Heard(CoordinatorIdentity identity, long nanos) {}
 
   KnownCoordinators(Environment environment, Timeouts timeouts) {
     this.environment = environment;
@@ -68,19 +67,13 @@ final class KnownCoordinators {
                 + MOST_IDENTITY_BYTES
                 + " bytes");
       }
-      if (request.getWallMicros() != 0) {
-        Address.parse(request.getStandby().getAddress()); // here it fails only the request
-      }
-      heard(request.getStandby(), request.getWallMicros());
+      Address.parse(request.getStandby().getAddress()); // here it fails only the request
+      heard(request.getStandby());
     }
   }
 
-  void heard(CoordinatorIdentity other) {
-    heard(other, 0);
-  }
-
-  private synchronized void heard(CoordinatorIdentity other, long wallMicros) {
-    others.putLast(other.getName(), new Heard(other, environment.nanos(), wallMicros));
+  synchronized void heard(CoordinatorIdentity other) {
+    others.putLast(other.getName(), new Heard(other, environment.nanos()));
     if (others.size() > MOST_KEPT) {
       others.pollFirstEntry();
     }
@@ -96,17 +89,9 @@ final class KnownCoordinators {
     return all;
   }
 
-  /** This one's clock as it is now, and the standbys' as they last were. */
-  synchronized List<ClockReading> clocks() {
-    var all = new ArrayList<>(others.values());
-    all.add(new Heard(own, environment.nanos(), environment.wallMicros()));
-    return all.stream().filter(it -> it.wallMicros != 0).map(KnownCoordinators::clockOf).toList();
-  }
-
-  private static ClockReading clockOf(Heard heard) {
-    String address = heard.identity.getAddress();
-    String host = Address.parse(address).host();
-    return new ClockReading(address, host, heard.identity.getRack(), heard.wallMicros, heard.nanos);
+  /** Those of the silent too: all seem so to a process that was paused, or whose clock leapt. */
+  synchronized List<Address> addresses() {
+    return others.values().stream().map(it -> Address.parse(it.identity.getAddress())).toList();
   }
 
   private static CoordinatorStatus status(CoordinatorIdentity identity, boolean answering) {

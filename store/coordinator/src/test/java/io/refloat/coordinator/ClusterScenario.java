@@ -19,10 +19,12 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.Procedure;
@@ -111,7 +113,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     var term = new Term(next, outside, outside, storage, settings.timeouts());
     leadership =
-        new CoordinatorLeader(term, settings, List::of, List::of, Assertions::fail, () -> {});
+        new CoordinatorLeader(term, settings, new Timekeeping.Host(new ProcessClocks(outside), "c", List::of), List::of, Assertions::fail, () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);
     return leadership;

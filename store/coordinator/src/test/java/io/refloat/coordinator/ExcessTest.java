@@ -15,6 +15,7 @@ import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.runner.Inbox;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -108,7 +109,8 @@ class ExcessTest {
             detector,
             new Evictions(Metrics.NONE, detector, () -> 0),
             new ReportedLoads(),
-            new Timekeeping(term, List::of, "", false));
+            new Timekeeping(
+                term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false));
 
     assertThat(
             IntStream.range(0, 100_000)

@@ -17,9 +17,11 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.WorldStorage;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.testing.Rig;
@@ -165,7 +167,7 @@ class LargeClusterTest {
     return new CoordinatorLeader(
         new Term(engine, outside, servers, storage, settings.timeouts()),
         settings,
-        List::of,
+        new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
         List::of,
         Assertions::fail,
         () -> {});

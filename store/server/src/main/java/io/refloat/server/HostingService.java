@@ -9,7 +9,6 @@ import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.ChooseSplitKeyReply;
 import io.refloat.protocol.control.ChooseSplitKeyRequest;
-import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.FetchEditsReply;
@@ -52,13 +51,10 @@ final class HostingService {
         .addBlocking(
             HostingGrpc.getChooseSplitKeyMethod(), process.environment(), this::chooseSplitKey)
         .add(HostingGrpc.getAttendMethod(), this::attend)
-        .add(HostingGrpc.getWitnessMethod(), _ -> CompletableFuture.completedFuture(witness()))
+        .add(
+            HostingGrpc.getWitnessMethod(),
+            _ -> CompletableFuture.completedFuture(process.clock().report()))
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
-  }
-
-  private ClockReport witness() {
-    String machine = process.settings().identity().machine();
-    return process.clock().report().toBuilder().setMachine(machine).build();
   }
 
   private CommandReply command(CommandRequest request)

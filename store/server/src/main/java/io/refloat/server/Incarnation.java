@@ -125,7 +125,14 @@ final class Incarnation {
 
     TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
-    var lease = new ReadLease(log, upkeep::space, settings.lease(), settings.timeouts(), lifetime);
+    var lease =
+        new ReadLease(
+            log,
+            upkeep::space,
+            process.witnesses()::heardStorage,
+            settings.lease(),
+            settings.timeouts(),
+            lifetime);
     desk =
         new DataService.Desk(
             shards,
@@ -140,6 +147,7 @@ final class Incarnation {
             shards,
             probe,
             process.network().version(),
+            process.witnesses(),
             settings.timeouts());
   }
 

@@ -127,7 +127,7 @@ final class Incarnations {
                 .coordinator()
                 .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
                 .get();
-        process.clock().adjust(sentNanos, reply.getTime());
+        process.witnesses().told(sentNanos, reply.getTime());
         process.network().version().learn(new ClusterVersion(reply.getClusterVersion()));
         return reply.getIncarnation();
       } catch (ExecutionException | StorageException e) {

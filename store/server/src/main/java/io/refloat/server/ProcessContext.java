@@ -5,6 +5,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
@@ -19,4 +20,5 @@ record ProcessContext(
     MemoryBudget budget,
     RequestScheduler scheduler,
     ServerClock clock,
+    Witnesses witnesses,
     ServerCounters counters) {}

@@ -3,6 +3,7 @@ package io.refloat.server;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
@@ -13,6 +14,7 @@ import io.refloat.protocol.control.ShardLoad;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
+import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.storage.StorageProbe;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,12 +28,15 @@ import java.util.concurrent.atomic.AtomicReference;
 final class ServerHeartbeats {
   private static final int BEATS_PER_LOAD_REPORT = 20;
 
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
+
   private final long incarnation;
   private final ActiveCoordinator coordinator;
   private final HostingContext host;
   private final HostedShards shards;
   private final StorageProbe probe;
   private final VersionGate version;
+  private final Witnesses witnesses;
   private final Environment environment;
   private final Timeouts timeouts;
   private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
@@ -45,6 +50,7 @@ final class ServerHeartbeats {
       HostedShards shards,
       StorageProbe probe,
       VersionGate version,
+      Witnesses witnesses,
       Timeouts timeouts) {
     this.version = version;
     this.incarnation = incarnation;
@@ -52,6 +58,7 @@ final class ServerHeartbeats {
     this.host = host;
     this.shards = shards;
     this.probe = probe;
+    this.witnesses = witnesses;
     this.timeouts = timeouts;
     this.environment = host.lifetime().environment();
     this.loadsReportedNanos = environment.nanos();
@@ -69,6 +76,7 @@ final class ServerHeartbeats {
 
   void beatUntilOver() throws InterruptedException {
     Duration overslept = Duration.ZERO;
+    var untilAnchored = new Backoff(FIRST_PAUSE, timeouts.heartbeat());
     for (long beat = 1; !host.lifetime().isOver(); beat++) {
       long sentNanos = environment.nanos();
       var request =
@@ -88,7 +96,7 @@ final class ServerHeartbeats {
           .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
           .thenAccept(
               reply -> {
-                host.clock().adjust(sentNanos, reply.getTime());
+                witnesses.told(sentNanos, reply.getTime());
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");
                 }
@@ -96,8 +104,13 @@ final class ServerHeartbeats {
                 answeredNanos = environment.nanos();
               });
       long asleepNanos = environment.nanos();
-      environment.sleep(timeouts.heartbeat());
-      overslept = environment.since(asleepNanos).minus(timeouts.heartbeat());
+      // It gets no shards until it has been told its anchor, and has shown it.
+      Duration pause =
+          request.getClock().hasOffset()
+              ? timeouts.heartbeat()
+              : untilAnchored.after(saturated(beat));
+      environment.sleep(pause);
+      overslept = environment.since(asleepNanos).minus(pause);
     }
   }
 

@@ -8,12 +8,13 @@ import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.lifecycle.TimeChecks;
+import io.refloat.server.lifecycle.WitnessCalls;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.rpc.DataService;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +33,11 @@ public final class StorageServer implements AutoCloseable {
     Environment environment = process.environment();
     incarnations = new Incarnations(process);
     ServerMetrics.register(process, incarnations);
-    witnesses =
-        new Witnesses(
-            process.clock(),
-            settings.identity().machine(),
-            process.network(),
-            process.coordinator(),
-            each -> readClocksOfOtherMachines(process, each),
-            environment,
-            settings.timeouts());
+    witnesses = process.witnesses();
     var routes = new Routes();
-    new DataService(this::desk, witnesses, process.scheduler(), environment, process.counters())
+    var time =
+        new TimeChecks(process.clock(), witnesses, environment.machine(), settings.timeouts());
+    new DataService(this::desk, time, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
     NodeVersions.addTo(routes, process.network().version());
@@ -50,18 +45,6 @@ public final class StorageServer implements AutoCloseable {
     address = settings.identity().advertisedWhenBoundTo(listener.address());
     witnesses.watch();
     joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
-  }
-
-  private static void readClocksOfOtherMachines(ProcessContext process, LongConsumer each) {
-    ServerIdentity own = process.settings().identity();
-    process
-        .storage()
-        .readClocks(
-            it -> {
-              if (!it.rack().equals(own.rack()) || !it.host().equals(own.advertised().host())) {
-                each.accept(it.wallMicros());
-              }
-            });
   }
 
   /**
@@ -73,7 +56,10 @@ public final class StorageServer implements AutoCloseable {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget);
-    var clock = new ServerClock(environment, settings.timeouts());
+    var clock = new ServerClock(environment, settings.identity().machine(), settings.timeouts());
+    var calls =
+        new WitnessCalls(
+            network, settings.coordinators(), storage, environment, settings.timeouts());
     return new StorageServer(
         new ProcessContext(
             settings,
@@ -84,6 +70,7 @@ public final class StorageServer implements AutoCloseable {
             budget,
             scheduler,
             clock,
+            new Witnesses(clock, calls, environment, settings.timeouts()),
             new ServerCounters()));
   }
 

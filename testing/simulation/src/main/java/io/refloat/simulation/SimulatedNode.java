@@ -146,6 +146,11 @@ public final class SimulatedNode implements Environment {
     return START_MICROS + wallOffsetMicros + (ranNanos() + gainedNanos()) / 1_000;
   }
 
+  @Override
+  public long machine() {
+    return host.hashCode();
+  }
+
   /** The same on any machine, or a seed would not replay on another. */
   @Override
   public int processors() {

@@ -92,7 +92,15 @@ final class OutstandingRequests {
 
   RequestKind.Batch batchFor(Address server, List<Attempt> attempts, Duration timeout) {
     return new RequestKind.Batch(
-        server, clientId, finishedBelow(), count, environment.nanos(), timeout, attempts);
+        server,
+        clientId,
+        environment.machine(),
+        environment.wallMicros(),
+        finishedBelow(),
+        count,
+        environment.nanos(),
+        timeout,
+        attempts);
   }
 
   private long finishedBelow() {

@@ -57,6 +57,8 @@ enum RequestKind {
   record Batch(
       Address server,
       long clientId,
+      long machine,
+      long wallMicros,
       long finishedBelow,
       int outstanding,
       long nowNanos,
@@ -129,6 +131,8 @@ enum RequestKind {
     var request =
         WriteRequest.newBuilder()
             .setClientId(batch.clientId())
+            .setMachine(batch.machine())
+            .setWallMicros(batch.wallMicros())
             .setFinishedBelow(batch.finishedBelow())
             .setAcceptsParts(true)
             .setOutstanding(batch.outstanding());

@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.segment.FrameRange;
@@ -19,7 +20,6 @@ import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
-import io.refloat.storage.ClockReading;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
@@ -314,8 +314,8 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
-  public void readClocks(Consumer<ClockReading> each) {
-    nodes.readClocks(each);
+  public List<CompletableFuture<ClockReading>> readClocks(int most) {
+    return nodes.clocks().read(most);
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
-import io.refloat.storage.ClockReading;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +46,7 @@ final class NodeDirectory implements AutoCloseable {
   private final PeerHealth health;
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final FreeSpace freeSpace;
+  private final NodeClocks clocks = new NodeClocks(this);
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
   private volatile long loadedNanos;
@@ -147,26 +146,13 @@ final class NodeDirectory implements AutoCloseable {
     return call(node, CopiesGrpc.getFollowMethod(), nothing, timeout);
   }
 
-  /** On a thread of its own, since making a channel takes long. */
-  void readClocks(Consumer<ClockReading> each) {
-    List<FileNodeInfo> alive = view.byName().values().stream().filter(FileNodeInfo::alive).toList();
-    environment.start("read-clocks", () -> alive.forEach(node -> readClock(node, each)));
+  NodeClocks clocks() {
+    return clocks;
   }
 
-  private void readClock(FileNodeInfo node, Consumer<ClockReading> each) {
-    long sent = environment.nanos();
-    ping(node, timeouts.late())
-        .thenAccept(
-            reply -> {
-              Duration took = environment.since(sent);
-              if (reply.getWallMicros() != 0 && took.compareTo(timeouts.late()) <= 0) {
-                String host = node.address().host();
-                long midway = sent + took.toNanos() / 2;
-                each.accept(
-                    new ClockReading(
-                        node.name(), host, node.rack(), reply.getWallMicros(), midway));
-              }
-            });
+  /** As they were last heard of. Never blocks. */
+  Collection<FileNodeInfo> lastKnown() {
+    return view.byName().values();
   }
 
   <Q, R> CompletableFuture<R> call(

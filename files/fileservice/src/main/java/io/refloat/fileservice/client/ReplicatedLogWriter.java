@@ -2,9 +2,11 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.ConfirmReply;
 import io.refloat.protocol.files.ConfirmRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.storage.LogWriter;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,26 +104,36 @@ final class ReplicatedLogWriter implements LogWriter {
 
   /** A fence ends only once a token of each segment is gone, so all of them must be found good. */
   @Override
-  public CompletableFuture<Boolean> confirmUnfenced() {
+  public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
     OpenSegment segment = lastAcknowledgedIn;
     if (segment == null || failure.get() != null) {
       return CompletableFuture.completedFuture(false);
     }
     return CompletableFuture.allOf(
             segment.grants().stream()
-                .map(grant -> confirm(segment, grant))
+                .map(grant -> confirm(segment, grant).thenAccept(clocks))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, refusal) -> refusal == null);
   }
 
-  private CompletableFuture<?> confirm(OpenSegment segment, OpenSegment.Grant grant) {
+  private CompletableFuture<ClockReading> confirm(OpenSegment segment, OpenSegment.Grant grant) {
     var request =
         ConfirmRequest.newBuilder()
             .setNode(grant.node().name())
             .setSegment(segment.id().toProto())
             .setToken(grant.token());
-    return nodes.call(
-        grant.node(), CopiesGrpc.getConfirmMethod(), request.build(), nodes.timeouts().call());
+    return nodes
+        .clocks()
+        .readBy(
+            grant.node(),
+            () ->
+                nodes
+                    .call(
+                        grant.node(),
+                        CopiesGrpc.getConfirmMethod(),
+                        request.build(),
+                        nodes.timeouts().call())
+                    .thenApply(ConfirmReply::getClocks));
   }
 
   @Override

@@ -7,11 +7,13 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.refloat.environment.Environment;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.Callers;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import io.refloat.protocol.files.ConfirmReply;
@@ -57,6 +59,7 @@ final class CopiesService implements AutoCloseable {
   private static final int PAGE_BUCKETS = 32;
 
   private final Environment environment;
+  private final ProcessClocks clocks;
   private final String name;
   private final CopyStore store;
   private final CopyFolder folder;
@@ -80,6 +83,7 @@ final class CopiesService implements AutoCloseable {
       Scrubber scrubber,
       DiskProbe probe) {
     this.environment = environment;
+    this.clocks = new ProcessClocks(environment);
     this.name = name;
     this.store = store;
     this.folder = folder;
@@ -174,7 +178,8 @@ final class CopiesService implements AutoCloseable {
     if (copy.isEmpty() || copy.get().isRevoked()) {
       throw FileNodeErrors.tokenGone(segment);
     }
-    return CompletableFuture.completedFuture(ConfirmReply.getDefaultInstance());
+    return CompletableFuture.completedFuture(
+        ConfirmReply.newBuilder().setClocks(TimeWire.encode(clocks.read())).build());
   }
 
   /**
@@ -237,7 +242,7 @@ final class CopiesService implements AutoCloseable {
             frames ->
                 FollowReply.newBuilder()
                     .setAcknowledged(frames.toProto())
-                    .setWallMicros(environment.wallMicros())
+                    .setClocks(TimeWire.encode(clocks.read()))
                     .build());
   }
 

@@ -122,7 +122,7 @@ class LogWriterFaultsTest extends FaultScenario {
             () -> {
               writer.append(new byte[0]).join();
               service.nodes().forEach(node -> node.disk().hang());
-              boolean confirmed = writer.confirmUnfenced().join();
+              boolean confirmed = writer.confirmUnfenced(_ -> {}).join();
               service.nodes().forEach(node -> node.disk().heal());
               return confirmed;
             });
@@ -130,7 +130,7 @@ class LogWriterFaultsTest extends FaultScenario {
     // A fence may have reached that copy alone.
     service.holders(current(service)).getLast().close();
 
-    assertThat(writer.confirmUnfenced().join()).isFalse();
+    assertThat(writer.confirmUnfenced(_ -> {}).join()).isFalse();
   }
 
   /** Hazard 3: storage rejects a sync, yet a waiting writer is told of success. */

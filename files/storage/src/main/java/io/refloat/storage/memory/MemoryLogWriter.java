@@ -2,12 +2,14 @@ package io.refloat.storage.memory;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends to a log in memory, from a thread that takes whatever has gathered as one group. */
@@ -54,7 +56,7 @@ final class MemoryLogWriter implements LogWriter {
 
   /** It meets the faults of an append, since it goes the same way. */
   @Override
-  public CompletableFuture<Boolean> confirmUnfenced() {
+  public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
     return CompletableFuture.supplyAsync(
             () -> failure == null && client.carryOut(Faults.Call.APPEND, log.name(), log::isLive),
             work -> environment.start("confirm " + log.name(), work))

@@ -31,7 +31,6 @@ import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardLoad;
-import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.HashMap;
@@ -104,7 +103,7 @@ public final class MembershipService {
           ServerState server = transaction.state().servers().get(incarnation);
           return JoinReply.newBuilder()
               .setIncarnation(incarnation.value())
-              .setTime(time.joined(transaction, server, request.getClock()))
+              .setTime(time.heard(transaction.state(), server, request.getClock()))
               .build();
         });
   }
@@ -172,20 +171,6 @@ public final class MembershipService {
             reply.map(CompletableFuture::completedFuture).orElseGet(() -> dismissIfDead(server)));
   }
 
-  /** Like a heartbeat's answer, this need not wait for the log. */
-  public CompletableFuture<ClockReport> witness(WitnessRequest request) {
-    if (!roomForHeartbeats.tryAcquire()) {
-      return CompletableFuture.failedFuture(new OverloadedException("too many calls are waiting"));
-    }
-    var report = new CompletableFuture<ClockReport>();
-    engine.post(
-        transaction -> {
-          roomForHeartbeats.release();
-          report.complete(time.report(transaction, request.getMachine()));
-        });
-    return report;
-  }
-
   private CompletableFuture<HeartbeatReply> dismissIfDead(IncarnationId server) {
     return engine.transact(
         transaction ->
@@ -215,7 +200,8 @@ public final class MembershipService {
     if (!servers.isLiving(server)) {
       return false;
     }
-    if (servers.get(server).stage() == ServerState.Stage.JOINING && !time.isAwaitedBy(report)) {
+    if (servers.get(server).stage() == ServerState.Stage.JOINING
+        && !Timekeeping.isAwaitedBy(report, transaction.state())) {
       transaction.change(new ClusterChange.ServerReady(server));
     }
     // Most heartbeats have no report, and a server that has been emptied never sends one.

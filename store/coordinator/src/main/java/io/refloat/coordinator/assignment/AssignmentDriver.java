@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 
 /**
  * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
@@ -53,14 +52,13 @@ public final class AssignmentDriver {
       PlacementGate muster,
       ReportedLoads loads,
       LeaseExpiries leases,
-      WalSplitPlanner tails,
-      LongSupplier clusterMicros) {
+      WalSplitPlanner tails) {
     this.term = term;
     this.detector = detector;
     this.leases = leases;
     this.book = new PendingCommands(loads);
     this.patience = new SlowOpenPolicy(term, book, detector);
-    this.commands = new CommandDispatcher(term, book, leases, patience, tails, clusterMicros);
+    this.commands = new CommandDispatcher(term, book, leases, patience, tails);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.probation = new CrashCountReset(term);

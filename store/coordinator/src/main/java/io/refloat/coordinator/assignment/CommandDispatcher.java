@@ -33,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,21 +57,18 @@ final class CommandDispatcher {
   private final LeaseExpiries leases;
   private final SlowOpenPolicy patience;
   private final WalSplitPlanner tails;
-  private final LongSupplier clusterMicros;
 
   CommandDispatcher(
       Term term,
       PendingCommands book,
       LeaseExpiries leases,
       SlowOpenPolicy patience,
-      WalSplitPlanner tails,
-      LongSupplier clusterMicros) {
+      WalSplitPlanner tails) {
     this.term = term;
     this.book = book;
     this.leases = leases;
     this.patience = patience;
     this.tails = tails;
-    this.clusterMicros = clusterMicros;
   }
 
   /** Sends what is due, once the records that call for it are durable. */
@@ -103,7 +99,6 @@ final class CommandDispatcher {
         CommandRequest.newBuilder()
             .setTo(term.addressee(server))
             .setSteps(state.time().steps().count())
-            .setNowMicros(clusterMicros.getAsLong())
             .setOpensSettledBelow(
                 book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
             .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())

@@ -1,8 +1,11 @@
 package io.refloat.coordinator.time;
 
-import static java.util.Comparator.comparingLong;
+import static io.refloat.coordinator.time.ServerClocks.machineOf;
+import static io.refloat.coordinator.time.ServerClocks.nodeOf;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
+import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -11,277 +14,262 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.TimeSteps;
+import io.refloat.environment.clock.AnchoredClock;
+import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.ClockPoll;
+import io.refloat.environment.clock.ClockReading;
+import io.refloat.environment.clock.LocalClock;
+import io.refloat.environment.clock.Peers;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.control.ClockAnchor;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.WitnessRequest;
-import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the {@link ClusterClock} the clocks of every kind of node, and records what it decides.
- * Used on the core's thread only.
+ * Brings the {@link ClusterClock} the clocks of every kind of node, records what it decides, and
+ * tells servers their anchors. Used on the core's thread only.
  */
 public final class Timekeeping {
+  /**
+   * What outlasts a term.
+   *
+   * @param standbys the other coordinators that it has heard of
+   */
+  public record Host(ProcessClocks clocks, String machine, Supplier<List<Address>> standbys) {
+    /** What it shows while it keeps no time. */
+    public ClockReport report() {
+      return ClockReport.newBuilder()
+          .setMachine(machine)
+          .setClocks(TimeWire.encode(clocks.read()))
+          .build();
+    }
+  }
+
+  private record Begun(ClusterClock clock, ServerClocks servers) {}
+
   private final Term term;
-  private final Supplier<List<ClockReading>> coordinators;
-  private final String machine;
+  private final Host host;
   private final boolean trustClocks;
 
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<IncarnationId, Long> stepsKnown = new HashMap<>();
 
-  /** When each live server was last heard, or else first seen. */
-  private final Map<IncarnationId, Long> heardNanos = new HashMap<>();
+  /** Those of the processes that keep no time themselves. */
+  private List<ClockAnchor> sharedAnchors = List.of();
 
-  /** Those that have fallen silent, and whose marks have been asked for since. */
-  private final Set<IncarnationId> silent = new HashSet<>();
-
-  private int silencesAwaitingMarks;
-  private boolean marksAreOwed;
-  private boolean isReadingLastMarks;
-  private WitnessChoice witnesses = new WitnessChoice(List.of());
-  private int joinsAwaitingMarks;
-  private @Nullable ClusterClock clock;
-  private long advancedNanos;
+  private volatile @Nullable Begun begun;
+  private boolean isReadingMarks;
+  private boolean isPollDue;
+  private long polledNanos;
   private long storageAskedNanos;
-  private long witnessesAskedNanos;
 
-  /**
-   * Does nothing until it is begun.
-   *
-   * @param coordinators the latest readings of their clocks, this one's included
-   * @param machine this one's
-   */
-  public Timekeeping(
-      Term term, Supplier<List<ClockReading>> coordinators, String machine, boolean trustClocks) {
-    this.machine = machine;
+  /** Does nothing until it is begun. */
+  public Timekeeping(Term term, Host host, boolean trustClocks) {
     this.term = term;
-    this.coordinators = coordinators;
+    this.host = host;
     this.trustClocks = trustClocks;
   }
 
-  public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    List<String> earlier =
-        transaction.state().servers().latest().stream().map(Timekeeping::machineOf).toList();
-    clock =
-        new ClusterClock(
-            term.environment(),
-            term.timeouts(),
-            transaction.state().time(),
-            machine,
-            earlier,
-            trustClocks);
-    advancedNanos = term.nanos();
-    witnessesAskedNanos = advancedNanos;
-    witnesses = new WitnessChoice(liveServers(transaction.state()));
-    readMarks(transaction);
-    askStorage();
+  public void begin(ClusterState state) {
+    begun =
+        new Begun(
+            new ClusterClock(
+                host.clocks(), host.machine(), term.timeouts(), state.time(), trustClocks),
+            new ServerClocks(host.machine(), state));
+    polledNanos = term.nanos() - term.timeouts().heartbeat().toNanos();
+    askAllOfStorage();
   }
 
-  public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    if (clock().isUnsettled() || hasPassed(term.timeouts().heartbeat(), advancedNanos)) {
-      advance(transaction);
-    }
-    if (clock().beginsToAwaitMarks()) {
-      readMarks(transaction);
-    }
-    if (clock().wantsLastMarks() && !isReadingLastMarks) {
-      readLastMarks();
+  public void tick() {
+    clock().anchored().now();
+    if (servers().hasHeardAny()
+        && (isPollDue || hasPassed(term.timeouts().heartbeat(), polledNanos))) {
+      poll(isPollDue);
     }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
     if (hasPassed(betweenAsks, storageAskedNanos)) {
-      askStorage();
+      askAllOfStorage();
     }
   }
 
-  /** Takes in the clocks of a server that has joined. The reply must wait for the log. */
-  public ClusterTime joined(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      ServerState server,
-      ClockReport report) {
-    takeIn(transaction.state(), server, report);
-    if (transaction.state().time().runningMicros() == 0) {
-      advance(transaction);
-    }
-    if (report.getClusterMicros() == 0
-        && clock().hasTime()
-        && !Stakes.in(transaction.state()).ages().isEmpty()) {
-      // If this machine was stopped, and all servers have restarted since, only storage knows.
-      joinsAwaitingMarks++;
-      readMarks(transaction, (_, _) -> joinsAwaitingMarks--);
-    }
-    return withWitnesses(clock().timeOnceDurable(), server);
-  }
-
-  /** Takes in the clocks of a living server, and returns the time to answer it with. */
+  /** Takes in the clocks of a living server, and returns what to answer it with. */
   public ClusterTime heard(ClusterState state, ServerState server, ClockReport report) {
-    takeIn(state, server, report);
-    return withWitnesses(clock().time(), server);
-  }
-
-  private void takeIn(ClusterState state, ServerState server, ClockReport report) {
-    heardNanos.replace(server.incarnation(), term.nanos());
-    silent.remove(server.incarnation());
-    if (report.getWallMicros() != 0) {
-      clock().heard(server.name(), server.address().host(), server.rack(), report);
+    if (!report.hasClocks()) {
+      return ClusterTime.getDefaultInstance();
     }
-    if (state.time().steps().isUnderWay()) {
+    TimeSteps steps = state.time().steps();
+    if (steps.isUnderWay()) {
       stepsKnown.put(server.incarnation(), report.getSteps());
     }
+    boolean hasAnchor =
+        report.hasOffset() && TimeSteps.coldStartsIn(report.getSteps()) == steps.coldStarts();
+    boolean agrees = clock().heard(nodeOf(server), report);
+    isPollDue |= servers().heard(server, hasAnchor, agrees);
+    ClusterTime.Builder time = clock().time().toBuilder();
+    if (time.hasSteps()) {
+      servers().nameWitnesses(server, time.addAllAnchors(sharedAnchors));
+      clock()
+          .anchored()
+          .anchorOf(report.getClocks().getProcess())
+          .filter(_ -> !agrees)
+          .ifPresent(it -> time.addAnchors(TimeWire.encode(it)));
+    }
+    return time.build();
   }
 
-  /** What this coordinator tells a server that asks it to confirm the time. No time is a veto. */
-  public ClockReport report(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, String asker) {
-    readMarksOfTheSilent(transaction);
-    return silencesAwaitingMarks > 0 ? ClockReport.getDefaultInstance() : clock().report(asker);
-  }
-
-  /** The cluster's time, or 0 while there is none to give. */
-  public long nowMicros() {
-    return clock == null ? 0 : clock.time().getNowMicros();
+  /** This process's clocks. For any thread. */
+  public ClockReport report() {
+    return begun == null ? host.report() : clock().report();
   }
 
   /** Whether a server that has joined must be told the time before it is given shards. */
-  public boolean isAwaitedBy(ClockReport report) {
-    return report.getWallMicros() != 0 && (joinsAwaitingMarks > 0 || !clock().isFollowedBy(report));
-  }
-
-  private ClusterTime withWitnesses(ClusterTime time, ServerState server) {
-    if (time.getNowMicros() == 0
-        || !clock().tells(server.name(), server.address().host(), server.rack())) {
-      return ClusterTime.getDefaultInstance();
-    }
-    List<String> others = witnesses.of(server);
-    return time.toBuilder()
-        .addAllWitnesses(others)
-        .addAllNeighbours(others.isEmpty() ? witnesses.onTheMachineOf(server) : List.of())
-        .build();
-  }
-
-  private void advance(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    ClusterState state = transaction.state();
-    advancedNanos = term.nanos();
-    readMarksOfTheSilent(transaction);
-    if (!silent.isEmpty() && clock().hasTime()) {
-      askWitnesses(state);
-    }
-    if (clock().vouches()) {
-      // A server with no witnesses serves even if no coordinator answers.
-      witnesses = witnesses.among(liveServers(state));
-    }
-    clock().replaced(replacedMachines(state));
-    coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
-    if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
-      clock().completeSteps();
-      stepsKnown.clear();
-    }
-    clock()
-        .advance(Stakes.in(state), !silent.isEmpty())
-        .ifPresent(
-            record -> {
-              transaction.change(new ClusterChange.TimeRecorded(record));
-              transaction.send(new Effect.Start(() -> clock().becameDurable(record)));
-            });
+  public static boolean isAwaitedBy(ClockReport report, ClusterState state) {
+    return report.hasClocks()
+        && !(report.hasOffset() && report.getSteps() == state.time().steps().count());
   }
 
   /**
-   * Servers also seem silent if this machine's clock runs fast. Their heartbeats would then come
-   * too seldom to outvote it before its lead is believed, so it asks at its own pace. As with their
-   * heartbeats, that takes servers on three machines.
+   * Asks for clocks. The time is decided as the answers come, so a busy core does not blur them.
+   *
+   * @param isForNewcomers they get their anchors from the poll after, which then follows at once
    */
-  private void askWitnesses(ClusterState state) {
-    if (!hasPassed(term.timeouts().heartbeat(), witnessesAskedNanos)) {
-      return;
+  private void poll(boolean isForNewcomers) {
+    isPollDue = false;
+    polledNanos = term.nanos();
+    ClusterClock.Round round = clock().beginRound();
+    if (clock().isUndecided()) {
+      readMarks(round.asked());
     }
-    witnessesAskedNanos = term.nanos();
-    var machines = new HashSet<>(Set.of(machine));
-    List<ServerState> asked =
-        liveServers(state).stream()
-            .filter(it -> clock().mayBeOutvotedBy(it.name()))
-            .sorted(
-                comparingLong(
-                    it ->
-                        witnessesAskedNanos
-                            - heardNanos.getOrDefault(it.incarnation(), witnessesAskedNanos)))
-            .filter(it -> machines.add(machineOf(it)))
-            .limit(2)
+    Collection<ServerState> asked = servers().toAsk(clock().isUndecided());
+    var calls = new ArrayList<>(term.storage().readClocks(ClockLimits.STORAGE_NODES_ASKED));
+    int ofStorage = calls.size();
+    asked.forEach(it -> calls.add(ask(it.address(), HostingGrpc.getWitnessMethod())));
+    host.standbys().get().forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    calls.forEach(this::voteWith);
+    AnchoredClock anchored = clock().anchored();
+    Peers peers = servers().peers();
+    long askedAt = round.asked().monotonic();
+    // After a gap of its own it need not rely on a wall clock, since it can make a cold start.
+    boolean heedsWalls = round.asked().missed() == 0;
+    new ClockPoll(anchored::note, it -> anchored.decide(it, askedAt, peers, heedsWalls).isPresent())
+        .run(calls, term.environment(), term.timeouts())
+        .thenAccept(
+            result ->
+                term.engine()
+                    .post(
+                        transaction -> {
+                          if (result.isDecided()) {
+                            decided(transaction, round, answered(asked, result), isForNewcomers);
+                          } else if (!clock()
+                              .isTooSlowToHear(round, result.readings(), ofStorage)) {
+                            failed(transaction, round, result, answered(asked, result).keySet());
+                          }
+                        }));
+  }
+
+  private void decided(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      ClusterClock.Round round,
+      Map<ServerState, ClockReading> answers,
+      boolean wasForNewcomers) {
+    ClusterState state = transaction.state();
+    AnchoredClock anchored = clock().anchored();
+    answers.forEach(
+        (server, reading) ->
+            anchored
+                .anchorOf(reading.clocks().process())
+                .ifPresent(_ -> servers().anchored(server)));
+    servers().follow(state);
+    List<String> standbys = host.standbys().get().stream().map(Address::toString).toList();
+    sharedAnchors =
+        anchored.anchors().stream()
+            .filter(it -> it.isStorage() || standbys.contains(it.node()))
+            .map(TimeWire::encode)
             .toList();
-    if (asked.size() < 2
-        || liveServers(state).stream().map(Timekeeping::machineOf).distinct().count() < 3) {
-      return;
+    boolean isStepComplete = state.time().steps().isUnderWay() && allFollowThePresentLine(state);
+    if (isStepComplete) {
+      stepsKnown.clear();
     }
-    var question = WitnessRequest.newBuilder().setMachine(machine).build();
-    var reports = new ArrayList<ClockReport>();
-    Consumer<List<ClockReport>> weigh = clock().awaitWitnesses();
-    for (ServerState server : asked) {
-      term.call(
-          server,
-          HostingGrpc.getWitnessMethod(),
-          question,
-          term.timeouts().late(),
-          (_, answer) -> {
-            if (answer instanceof CallResult.Replied(ClockReport report)) {
-              reports.add(report);
-              if (reports.size() == asked.size()) {
-                weigh.accept(reports);
-              }
-            }
-          });
+    clock().electorate().replaced(replacedMachines(state));
+    clock()
+        .decided(round, Stakes.in(state), isStepComplete)
+        .ifPresent(it -> record(transaction, it));
+    if (wasForNewcomers) {
+      poll(isPollDue);
     }
   }
 
-  /** This machine may have been suspended, and those that knew the time may have died meanwhile. */
-  private void readMarksOfTheSilent(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    List<IncarnationId> live =
-        liveServers(transaction.state()).stream().map(ServerState::incarnation).toList();
-    if (heardNanos.keySet().retainAll(new HashSet<>(live))) {
-      clock().serverLeft();
-      marksAreOwed = true;
+  private void failed(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      ClusterClock.Round round,
+      ClockPoll.Result result,
+      Set<ServerState> answered) {
+    ClusterState state = transaction.state();
+    servers().follow(state);
+    var names = new HashSet<>(answered.stream().map(ServerState::name).toList());
+    boolean awaitsAServer =
+        servers().all().stream()
+            .anyMatch(
+                it -> state.servers().isLiving(it.incarnation()) && !names.contains(it.name()));
+    clock().electorate().replaced(replacedMachines(state));
+    clock()
+        .failed(round, result.readings(), Stakes.in(state), awaitsAServer)
+        .ifPresent(
+            coldStart -> {
+              record(transaction, coldStart);
+              sharedAnchors = List.of();
+              servers().voidAnchors();
+              answered.forEach(it -> servers().heard(it, false, false));
+              poll(true);
+            });
+  }
+
+  private static Map<ServerState, ClockReading> answered(
+      Collection<ServerState> asked, ClockPoll.Result result) {
+    Map<String, ClockReading> byNode =
+        result.readings().stream().collect(toMap(ClockReading::node, it -> it, (one, _) -> one));
+    var answers = new LinkedHashMap<ServerState, ClockReading>();
+    for (ServerState server : asked) {
+      ClockReading reading = byNode.get(nodeOf(server));
+      if (reading != null) {
+        answers.put(server, reading);
+      }
     }
-    boolean anyLeft = marksAreOwed;
-    marksAreOwed = false;
-    silent.retainAll(heardNanos.keySet());
-    Duration patience = term.timeouts().heartbeat().multipliedBy(2);
-    boolean anyFellSilent = false;
-    for (IncarnationId server : live) {
-      long heard = heardNanos.computeIfAbsent(server, _ -> term.nanos());
-      anyFellSilent |= hasPassed(patience, heard) && silent.add(server);
-    }
-    if ((anyLeft || anyFellSilent)
-        && clock().hasTime()
-        && !Stakes.in(transaction.state()).ages().isEmpty()) {
-      silencesAwaitingMarks++;
-      readMarks(
-          transaction,
-          (_, wereRead) -> {
-            silencesAwaitingMarks--;
-            if (!wereRead) {
-              silent.clear(); // so that they are read again
-              marksAreOwed |= anyLeft;
-            }
-          });
-    }
+    return answers;
+  }
+
+  private void record(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, TimeRecord time) {
+    transaction.change(new ClusterChange.TimeRecorded(time));
+    transaction.send(new Effect.Start(() -> clock().becameDurable(time)));
   }
 
   /** A dead server may go on taking writes until its log is fenced. */
   private boolean allFollowThePresentLine(ClusterState state) {
     long steps = state.time().steps().count();
-    return liveServers(state).stream()
+    return state.servers().latest().stream()
+            .filter(server -> server.stage() == ServerState.Stage.LIVE)
             .allMatch(it -> stepsKnown.getOrDefault(it.incarnation(), 0L) == steps)
         && state.servers().recoveries().stream()
             .noneMatch(recovery -> recovery.stage() == RecoveryState.Stage.FENCING);
@@ -301,61 +289,19 @@ public final class Timekeeping {
     return drained.size() >= inUse.size() ? drained : Set.of();
   }
 
-  private static String machineOf(ServerState server) {
-    return TimeWire.machine(server.address().host(), server.rack());
-  }
-
-  private static List<ServerState> liveServers(ClusterState state) {
-    return state.servers().latest().stream()
-        .filter(server -> server.stage() == ServerState.Stage.LIVE)
-        .toList();
-  }
-
-  private void readMarks(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    if (transaction.state().time().runningMicros() == 0) {
+  private void readMarks(LocalClock.State asked) {
+    if (isReadingMarks) {
       return;
     }
-    if (!clock().isUnsettled()) {
-      marksAreOwed = true; // a server has given it the time, but the marks may be later
-      return;
-    }
-    readMarks(
-        transaction,
-        (later, wereRead) -> {
-          if (!wereRead) {
-            later.after(term.timeouts().heartbeat(), this::readMarks);
-          }
-        });
-  }
-
-  private void readMarks(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      BiConsumer<Transaction<ClusterState, ClusterChange, Effect>, Boolean> then) {
-    long coldStarts = transaction.state().time().steps().coldStarts();
+    isReadingMarks = true;
     term.inBackground(
         "read-time-marks",
-        () -> latestMark(coldStarts),
-        (later, answer) -> {
-          if (answer instanceof CallResult.Replied(Long latest)
-              && coldStarts == clock().coldStarts()) {
-            clock().marked(latest);
+        () -> latestMark(asked.steps().coldStarts()),
+        (_, answer) -> {
+          isReadingMarks = false;
+          if (answer instanceof CallResult.Replied(Long runningMicros)) {
+            clock().marked(runningMicros, asked);
           }
-          then.accept(later, answer instanceof CallResult.Replied);
-        });
-  }
-
-  /** A cold start goes on from the latest mark, so they are read once more just before it. */
-  private void readLastMarks() {
-    isReadingLastMarks = true;
-    long coldStarts = clock().coldStarts();
-    term.inBackground(
-        "read-time-marks",
-        () -> latestMark(coldStarts),
-        (later, answer) -> {
-          if (answer instanceof CallResult.Replied(Long latest)) {
-            clock().lastMarksRead(latest);
-          }
-          later.after(term.timeouts().heartbeat(), _ -> isReadingLastMarks = false);
         });
   }
 
@@ -369,10 +315,27 @@ public final class Timekeeping {
         .orElse(0);
   }
 
-  private void askStorage() {
+  /** Every node of storage has a vote, though only a few are anchored. */
+  private void askAllOfStorage() {
     storageAskedNanos = term.nanos();
-    Duration validFor = usualBetweenAsks().plus(term.timeouts().call());
-    term.storage().readClocks(it -> term.engine().post(_ -> clock().vote(it, validFor)));
+    term.storage().readClocks(Integer.MAX_VALUE).forEach(this::voteWith);
+  }
+
+  private void voteWith(CompletableFuture<ClockReading> call) {
+    Duration ofStorage = usualBetweenAsks().plus(term.timeouts().call());
+    call.thenAccept(
+        it ->
+            term.engine()
+                .post(
+                    _ ->
+                        clock()
+                            .vote(it, it.isStorage() ? ofStorage : term.timeouts().clockSkew())));
+  }
+
+  private CompletableFuture<ClockReading> ask(
+      Address node, MethodDescriptor<WitnessRequest, ClockReport> method) {
+    return TimeWire.ask(
+        term.network(), node, method, term.environment(), term.timeouts().clockSkew());
   }
 
   private Duration usualBetweenAsks() {
@@ -384,6 +347,10 @@ public final class Timekeeping {
   }
 
   private ClusterClock clock() {
-    return requireNonNull(clock);
+    return requireNonNull(begun).clock();
+  }
+
+  private ServerClocks servers() {
+    return requireNonNull(begun).servers();
   }
 }

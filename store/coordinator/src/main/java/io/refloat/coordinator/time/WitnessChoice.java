@@ -1,13 +1,13 @@
 package io.refloat.coordinator.time;
 
 import io.refloat.coordinator.state.ServerState;
-import io.refloat.protocol.TimeWire;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the servers that confirm a server's time: those least likely to be stopped along with it.
@@ -16,13 +16,16 @@ import java.util.TreeMap;
 final class WitnessChoice {
   private static final int IN_OTHER_RACKS = 4;
   private static final int IN_ITS_RACK = 2;
+  private static final int ON_ITS_MACHINE = 2;
 
   private final TreeMap<String, List<ServerState>> racks = new TreeMap<>();
   private final Map<ServerState, List<String>> choices = new HashMap<>();
+  private final Map<String, List<ServerState>> machines;
   private final List<ServerState> live;
 
   WitnessChoice(List<ServerState> live) {
     this.live = live;
+    machines = live.stream().collect(Collectors.groupingBy(ServerClocks::machineOf));
     live.forEach(it -> racks.computeIfAbsent(it.rack(), _ -> new ArrayList<>()).add(it));
   }
 
@@ -38,12 +41,19 @@ final class WitnessChoice {
         : choose(server);
   }
 
-  /** For a server that has no witness, and so shares its machine with all the others. */
+  /** They may know a later time, but bear out no gap. */
   List<String> onTheMachineOf(ServerState server) {
-    return neighbours(server).stream()
-        .limit(IN_ITS_RACK)
+    return machines.getOrDefault(ServerClocks.machineOf(server), List.of()).stream()
+        .filter(it -> !it.address().equals(server.address()))
+        .limit(ON_ITS_MACHINE)
         .map(it -> it.address().toString())
         .toList();
+  }
+
+  /** Whether its witnesses are all the servers of other machines. */
+  boolean areAllOf(ServerState server) {
+    int onItsMachine = machines.getOrDefault(ServerClocks.machineOf(server), List.of()).size();
+    return of(server).size() + onItsMachine >= live.size();
   }
 
   private List<String> choose(ServerState server) {
@@ -61,7 +71,7 @@ final class WitnessChoice {
     var firsts = new ArrayList<ServerState>();
     var repeats = new ArrayList<ServerState>();
     for (ServerState server : servers) {
-      boolean isNew = machines.add(TimeWire.machine(server.address().host(), server.rack()));
+      boolean isNew = machines.add(ServerClocks.machineOf(server));
       (isNew ? firsts : repeats).add(server);
     }
     firsts.addAll(repeats);

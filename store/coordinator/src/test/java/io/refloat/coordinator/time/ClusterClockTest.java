@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.Bounds;
+import io.refloat.environment.clock.ClockReading;
+import io.refloat.environment.clock.Peers;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.TimeWire;
-import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
-import io.refloat.storage.ClockReading;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -77,9 +81,15 @@ class ClusterClockTest {
     for (boolean toldBefore : List.of(false, true)) {
       run(
           cluster -> {
-            cluster.toldBefore = toldBefore;
-            cluster.set("b:1", -4).set("c:1", -4).beat(1);
-            cluster.set("b:1", 0).set("c:1", 0).beat(1);
+            cluster.set("b:1", 0).set("c:1", 0);
+            if (toldBefore) {
+              cluster.beat(5);
+              cluster.takeOver(cluster.record);
+            }
+            cluster.reportsWait = Duration.ofSeconds(4);
+            cluster.beat(1);
+            cluster.reportsWait = Duration.ZERO;
+            cluster.beat(1);
             assertThat(cluster.error()).isZero();
           });
     }
@@ -93,7 +103,7 @@ class ClusterClockTest {
           cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
           cluster.set("a:1", HOUR).beat(5);
 
-          assertThat(cluster.last.getNowMicros()).isZero();
+          assertThat(cluster.last).isEqualTo(ClusterTime.getDefaultInstance());
         });
   }
 
@@ -118,7 +128,7 @@ class ClusterClockTest {
           cluster.logIsStalled = true;
           cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
           cluster.set("a:1", HOUR).set("b:1", HOUR).beat(70);
-          assertThat(cluster.last.getNowMicros()).isZero();
+          assertThat(cluster.last).isEqualTo(ClusterTime.getDefaultInstance());
 
           cluster.logIsStalled = false;
           cluster.beat(2);
@@ -148,8 +158,7 @@ class ClusterClockTest {
           cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
           cluster.isUnused = false;
           cluster.servers.clear();
-          cluster.truth.sleep(Duration.ofSeconds(HOUR));
-          cluster.takeOver(cluster.record);
+          cluster.switchOffFor(Duration.ofSeconds(HOUR));
           cluster.set("a:1", 0).beat(100);
           assertThat(cluster.error()).isBetween(-HOUR - 1, -HOUR);
           assertThat(cluster.record.inDoubt()).isTrue();
@@ -165,14 +174,14 @@ class ClusterClockTest {
     run(
         cluster -> {
           cluster.set("a:1", 0).set("b:1", 0).beat(5);
-          var asleep = ClockReport.newBuilder().setSteps(cluster.record.steps().count());
-          cluster.truth.sleep(Duration.ofSeconds(HOUR));
-          cluster.takeOver(cluster.record);
+          ClockReading.OwnAnchor asleep = cluster.anchorAheadBy(HOUR * 1_000);
+          cluster.switchOffFor(Duration.ofSeconds(HOUR));
           cluster.beat(5);
 
           cluster.takeOver(cluster.record);
-          long now = cluster.truth.wallMicros() + HOUR * 1_000_000;
-          cluster.clock.heard("c:1", "c", "r", asleep.setClusterMicros(now).build());
+          cluster.set("c:1", 0).set("d:1", 0);
+          cluster.anchors.put("c:1", asleep);
+          cluster.anchors.put("d:1", asleep);
           cluster.beat(5);
 
           assertThat(cluster.error()).isZero();
@@ -184,14 +193,8 @@ class ClusterClockTest {
     run(
         cluster -> {
           cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          cluster.set("c:1", 0).anchors.put("c:1", cluster.anchorAheadBy(HOUR * 1_000));
           cluster.takeOver(cluster.record);
-          TimeSteps steps = cluster.record.steps();
-          var report = ClockReport.newBuilder().setSteps(steps.count());
-          long now = cluster.truth.wallMicros();
-          report.setShiftMicros(steps.shiftMicros()).setWallMicros(now);
-          cluster.clock.heard("a:1", "a", "r", report.setClusterMicros(now).build());
-          cluster.clock.heard(
-              "c:1", "c", "r", report.setClusterMicros(now + HOUR * 1_000_000).build());
           cluster.beat(1);
 
           assertThat(cluster.error()).isZero();
@@ -214,18 +217,15 @@ class ClusterClockTest {
   void twoWitnessesTakeTheTimeBackOnlyIfBothAreALittleBehind() {
     run(
         cluster -> {
-          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
-          long before = cluster.clock.time().getNowMicros();
+          cluster.set("b:1", 0).set("c:1", 0).beat(5);
+          long before = cluster.nowMicros();
 
-          cluster.clock.awaitWitnesses().accept(List.of(cluster.behind(0), cluster.behind(900)));
-          cluster
-              .clock
-              .awaitWitnesses()
-              .accept(List.of(cluster.behind(2_100), cluster.behind(3_000)));
-          assertThat(cluster.clock.time().getNowMicros()).isEqualTo(before);
+          cluster.hearsTwoBehindBy(0, 900);
+          cluster.hearsTwoBehindBy(2_100, 3_000);
+          assertThat(cluster.nowMicros()).isEqualTo(before);
 
-          cluster.clock.awaitWitnesses().accept(List.of(cluster.behind(600), cluster.behind(900)));
-          assertThat(cluster.clock.time().getNowMicros()).isEqualTo(before - 600_000);
+          cluster.hearsTwoBehindBy(600, 900);
+          assertThat(cluster.nowMicros()).isEqualTo(before - 600_000);
         });
   }
 
@@ -233,12 +233,16 @@ class ClusterClockTest {
   void aServerThatASlowAnswerHasSetBehindIsNoWitnessUntilItHasCaughtUp() {
     run(
         cluster -> {
-          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
+          cluster.set("b:1", 0).set("c:1", 0).beat(5);
+          long before = cluster.nowMicros();
 
-          cluster.clock.heard("b:1", "b", "r", cluster.behind(600));
-          assertThat(cluster.clock.mayBeOutvotedBy("b:1")).isFalse();
-          cluster.clock.heard("b:1", "b", "r", cluster.behind(1));
-          assertThat(cluster.clock.mayBeOutvotedBy("b:1")).isTrue();
+          ClockReading.OwnAnchor rough = cluster.anchorAheadBy(new Bounds(-600_000, 0));
+          cluster.anchors.replaceAll((_, _) -> rough);
+          cluster.poll();
+          assertThat(cluster.nowMicros()).isEqualTo(before);
+
+          cluster.hearsTwoBehindBy(600, 600);
+          assertThat(cluster.nowMicros()).isEqualTo(before - 600_000);
         });
   }
 
@@ -250,26 +254,37 @@ class ClusterClockTest {
     Simulation.run(1, simulation -> script.run(new Cluster(simulation)));
   }
 
+  /**
+   * The servers' monotonic clocks all show the true time, so their anchors say how wrong they are.
+   */
   private static final class Cluster {
     final SimulatedNode truth;
     final SimulatedNode coordinator;
     final Map<Address, Long> servers = new LinkedHashMap<>();
+    final Map<String, ClockReading.OwnAnchor> anchors = new HashMap<>();
     ClusterClock clock;
     TimeRecord record = TimeRecord.NONE;
     boolean isUnused = true;
     boolean logIsStalled;
-    boolean toldBefore;
+    Duration reportsWait = Duration.ZERO;
     ClusterTime last = ClusterTime.getDefaultInstance();
 
     Cluster(Simulation simulation) {
       truth = simulation.driver();
       coordinator = simulation.node("a");
-      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, record, MACHINE, List.of(), false);
+      takeOver(record);
     }
 
-    void takeOver(TimeRecord recorded) {
-      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, recorded, MACHINE, List.of(), false);
-      clock.marked(0);
+    private void takeOver(TimeRecord recorded) {
+      clock =
+          new ClusterClock(
+              new ProcessClocks(coordinator), MACHINE, Timeouts.DEFAULT, recorded, false);
+    }
+
+    void switchOffFor(Duration outage) throws InterruptedException {
+      anchors.clear();
+      truth.sleep(outage);
+      takeOver(record);
     }
 
     Cluster set(String server, long errorSeconds) {
@@ -280,27 +295,55 @@ class ClusterClockTest {
     void beat(int seconds) throws InterruptedException {
       for (int i = 0; i < 4 * seconds; i++) {
         truth.sleep(Duration.ofMillis(250));
-        servers.forEach(
-            (server, error) -> {
-              long wall = truth.wallMicros() + error * 1_000_000;
-              var report =
-                  ClockReport.newBuilder()
-                      .setWallMicros(wall)
-                      .setClusterMicros(toldBefore ? wall : 0)
-                      .build();
-              clock.heard(server.toString(), server.host(), "r", report);
-            });
-        var own = new ClockReading("a:0", "a", "r", coordinator.wallMicros(), coordinator.nanos());
-        clock.vote(own, Timeouts.DEFAULT.clockSkew());
-        clock
-            .advance(new NoLimits(isUnused), false)
-            .filter(_ -> !logIsStalled)
-            .ifPresent(this::store);
-        if (clock.wantsLastMarks()) {
-          clock.lastMarksRead(0);
+        for (Address server : servers.keySet()) {
+          clock.heard(server.toString(), TimeWire.encode(read(server, reportsWait)));
         }
+        poll();
         last = clock.time();
+        if (last.hasSteps()) {
+          servers.keySet().forEach(it -> anchors.put(it.toString(), anchorAheadBy(0)));
+        }
       }
+    }
+
+    void hearsTwoBehindBy(long oneMillis, long otherMillis) {
+      anchors.put("b:1", anchorAheadBy(-oneMillis));
+      anchors.put("c:1", anchorAheadBy(-otherMillis));
+      poll();
+    }
+
+    void poll() {
+      ClusterClock.Round round = clock.beginRound();
+      clock.marked(0, round.asked());
+      List<ClockReading> readings =
+          servers.keySet().stream().map(it -> read(it, Duration.ZERO)).toList();
+      readings.forEach(it -> clock.vote(it, Timeouts.DEFAULT.clockSkew()));
+      var peers =
+          new Peers(
+              anchors.keySet(),
+              true,
+              anchors.keySet().stream().anyMatch(it -> !it.startsWith("a:")));
+      var stakes = new NoLimits(isUnused);
+      Optional<TimeRecord> due;
+      if (clock.anchored().decide(readings, round.asked().monotonic(), peers, true).isPresent()) {
+        due = clock.decided(round, stakes, false);
+      } else {
+        due = clock.failed(round, readings, stakes, false);
+        due.ifPresent(_ -> anchors.clear());
+      }
+      due.filter(_ -> !logIsStalled).ifPresent(this::store);
+    }
+
+    private ClockReading read(Address server, Duration ago) {
+      long now = truth.wallMicros() - ago.toNanos() / 1_000;
+      long wall = now + servers.getOrDefault(server, 0L) * 1_000_000;
+      return new ClockReading(
+          server.toString(),
+          TimeWire.machine(server.host(), "r"),
+          false,
+          new ProcessClocks.Values(server.toString().hashCode(), now, wall, 0),
+          Bounds.exactly(ProcessClocks.monotonicMicros(coordinator)),
+          anchors.get(server.toString()));
     }
 
     private void store(TimeRecord next) {
@@ -308,16 +351,24 @@ class ClusterClockTest {
       clock.becameDurable(next);
     }
 
-    ClockReport behind(long millis) {
-      ClockReport own = clock.report(MACHINE);
-      return own.toBuilder()
-          .setClusterMicros(clock.time().getNowMicros() - millis * 1_000)
-          .setWallMicros(truth.wallMicros())
-          .build();
+    ClockReading.OwnAnchor anchorAheadBy(long millis) {
+      return anchorAheadBy(Bounds.exactly(millis * 1_000));
+    }
+
+    ClockReading.OwnAnchor anchorAheadBy(Bounds lead) {
+      TimeSteps steps = record.steps();
+      long offset = clock.anchored().now().running() - truth.wallMicros();
+      return new ClockReading.OwnAnchor(
+          steps.count(), steps.shiftMicros(), lead.plus(offset), 0, 0);
+    }
+
+    long nowMicros() {
+      assertThat(last.hasSteps()).as("servers are told the time").isTrue();
+      return clock.anchored().now().running() + last.getSteps().getShiftMicros();
     }
 
     long error() {
-      return Math.round((last.getNowMicros() - truth.wallMicros()) / 1e6);
+      return Math.round((nowMicros() - truth.wallMicros()) / 1e6);
     }
 
     long agreedLag() {

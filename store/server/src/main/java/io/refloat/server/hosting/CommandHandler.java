@@ -55,7 +55,6 @@ public final class CommandHandler {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
-    host.clock().catchUp(request.getSteps(), request.getNowMicros(), hasFormerLimitsOnAge(request));
     long steps = host.clock().steps().count();
     boolean awaitsTime = steps < request.getSteps();
     List<CompletableFuture<CommandOutcome>> results = begin(request, awaitsTime);
@@ -76,13 +75,6 @@ public final class CommandHandler {
       reply.addResults(result);
     }
     return reply.build();
-  }
-
-  private static boolean hasFormerLimitsOnAge(CommandRequest request) {
-    return request.getSchemasList().stream()
-        .flatMap(schema -> schema.getFamiliesList().stream())
-        .flatMap(family -> family.getFormerList().stream())
-        .anyMatch(limits -> limits.getMaxAgeMicros() != 0);
   }
 
   private boolean endsWithin(CompletableFuture<?> work, Duration wait)

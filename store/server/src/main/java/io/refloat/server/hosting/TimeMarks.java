@@ -55,7 +55,7 @@ public final class TimeMarks {
 
   private void markIfDue() {
     long recorded = host.clock().durableMicros();
-    ClusterInstant now = host.clock().now();
+    ClusterInstant now = host.clock().confirmed();
     long running = now.micros() - now.steps().shiftMicros();
     if (recorded == 0
         || running - recorded < timeouts.clockMarking().toNanos() / 1_000

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ final class CallRunner<A, R> {
   private final PendingCall<A, R> call;
   private final RequestScheduler scheduler;
   private final LongUnaryOperator tableOfShard;
+  private final BooleanSupplier wasTimeRight;
   private final Environment environment;
   private final long arrivedNanos;
 
@@ -42,11 +44,13 @@ final class CallRunner<A, R> {
       PendingCall<A, R> call,
       RequestScheduler scheduler,
       LongUnaryOperator tableOfShard,
+      BooleanSupplier wasTimeRight,
       Environment environment) {
     this.operations = operations;
     this.call = call;
     this.scheduler = scheduler;
     this.tableOfShard = tableOfShard;
+    this.wasTimeRight = wasTimeRight;
     this.environment = environment;
     this.arrivedNanos = environment.nanos();
   }
@@ -189,7 +193,10 @@ final class CallRunner<A, R> {
     /** A bug here has changed no shard, so it fails these items, and need not end the process. */
     private List<A> answers() {
       try {
-        return operations.finish(begun);
+        List<A> answers = operations.finish(begun);
+        return wasTimeRight.getAsBoolean()
+            ? answers
+            : Collections.nCopies(begun.size(), operations.refused(RequestRefusals.NO_TIME));
       } catch (RuntimeException e) {
         log.error("A call could not be answered", e);
         return Collections.nCopies(begun.size(), operations.refused(RequestRefusals.LOST_ANSWER));

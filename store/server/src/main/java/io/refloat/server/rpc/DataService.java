@@ -21,12 +21,11 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.lifecycle.ServerCounters;
-import io.refloat.server.lifecycle.Witnesses;
+import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.rpc.PendingCall.Tickets;
 import io.refloat.server.scheduling.RequestScheduler;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,7 +42,7 @@ public final class DataService {
   private static final int HEAP_PER_PART = 256;
 
   private final Supplier<@Nullable Desk> current;
-  private final Witnesses witnesses;
+  private final TimeChecks time;
   private final RequestScheduler scheduler;
   private final Environment environment;
   private final RequestMetrics tally;
@@ -74,12 +73,12 @@ public final class DataService {
    */
   public DataService(
       Supplier<@Nullable Desk> current,
-      Witnesses witnesses,
+      TimeChecks time,
       RequestScheduler scheduler,
       Environment environment,
       ServerCounters counters) {
     this.current = current;
-    this.witnesses = witnesses;
+    this.time = time;
     this.scheduler = scheduler;
     this.environment = environment;
     this.tally = new RequestMetrics(counters, environment);
@@ -167,20 +166,20 @@ public final class DataService {
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();
-    var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
-    Consumer<Boolean> run =
-        hasTime -> {
-          boolean lacksStamps = operations.stamps() && !witnesses.mayStamp();
-          LongPredicate lacksTime = shard -> lacksStamps || (!hasTime && desk.limitsAge(shard));
-          scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
-        };
-    if (desk.limitsAge(operations)
-        || witnesses.isAfterAGap()
-        || (operations.stamps() && (!witnesses.mayStamp() || witnesses.mayHaveBeenSuspended()))) {
-      witnesses.confirm().thenAccept(run);
-    } else {
-      run.accept(false);
-    }
+    TimeChecks.Check check =
+        request instanceof WriteRequest write
+            ? time.ofWrite(desk.limitsAge(operations), write)
+            : time.ofRead(desk.limitsAge(operations));
+    var runner =
+        new CallRunner<>(operations, call, scheduler, desk::tableOf, check.after(), environment);
+    check
+        .before()
+        .thenAccept(
+            hasTime -> {
+              boolean lacksStamps = request instanceof WriteRequest && !time.mayStamp();
+              LongPredicate lacksTime = shard -> lacksStamps || (!hasTime && desk.limitsAge(shard));
+              scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
+            });
     return reply;
   }
 

@@ -30,11 +30,6 @@ interface RowOperations<A, R> {
 
   Item item(int index);
 
-  /** Whether it picks timestamps. */
-  default boolean stamps() {
-    return false;
-  }
-
   /** Whether it goes on with work that has already waited its turn. */
   default boolean goesFirst() {
     return false;

@@ -155,11 +155,6 @@ public final class WriteHandler {
     }
 
     @Override
-    public boolean stamps() {
-      return true;
-    }
-
-    @Override
     public int count() {
       return request.getChangesCount();
     }

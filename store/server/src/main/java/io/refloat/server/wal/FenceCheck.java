@@ -3,10 +3,12 @@ package io.refloat.server.wal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class FenceCheck {
 
   private final WriteAheadLog log;
   private final Supplier<StorageSpace> space;
+  private final Consumer<ClockReading> clocks;
   private final Duration patience;
   private final Lifetime lifetime;
 
@@ -31,9 +34,14 @@ final class FenceCheck {
   private @Nullable CompletableFuture<Boolean> next;
 
   FenceCheck(
-      WriteAheadLog log, Supplier<StorageSpace> space, Duration patience, Lifetime lifetime) {
+      WriteAheadLog log,
+      Supplier<StorageSpace> space,
+      Consumer<ClockReading> clocks,
+      Duration patience,
+      Lifetime lifetime) {
     this.log = log;
     this.space = space;
+    this.clocks = clocks;
     this.patience = patience;
     this.lifetime = lifetime;
   }
@@ -52,10 +60,16 @@ final class FenceCheck {
     return first;
   }
 
+  /** For a read that an append confirms. These answers need no disk, and so come first. */
+  void askForClocks() {
+    log.confirmUnfenced(clocks);
+  }
+
   private void begin(CompletableFuture<Boolean> round) {
     var unfenced = new CompletableFuture<Boolean>();
     Environment.Alarm late = lifetime.environment().after(patience, () -> unfenced.complete(false));
-    log.confirmUnfenced().whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
+    log.confirmUnfenced(clocks)
+        .whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
     unfenced
         .whenComplete((_, _) -> late.cancel())
         .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append())

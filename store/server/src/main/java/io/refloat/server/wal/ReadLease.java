@@ -1,9 +1,11 @@
 package io.refloat.server.wal;
 
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -26,11 +28,12 @@ public final class ReadLease {
   public ReadLease(
       WriteAheadLog log,
       Supplier<StorageSpace> space,
+      Consumer<ClockReading> clocks,
       Duration length,
       Timeouts timeouts,
       Lifetime lifetime) {
     this.log = log;
-    this.confirmations = new FenceCheck(log, space, timeouts.lag(), lifetime);
+    this.confirmations = new FenceCheck(log, space, clocks, timeouts.lag(), lifetime);
     this.lifetime = lifetime;
     this.lengthNanos = length.toNanos();
   }
@@ -55,6 +58,7 @@ public final class ReadLease {
 
   /** The same for a read that has queued an edit, so that one trip to storage serves for both. */
   public boolean confirmByAppend() {
+    confirmations.askForClocks();
     return confirmations.append().join();
   }
 }

@@ -3,6 +3,7 @@ package io.refloat.server.wal;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.Edit;
 import io.refloat.storage.LogWriter;
@@ -15,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,8 +136,8 @@ public final class WriteAheadLog {
   }
 
   /** See {@link LogWriter#confirmUnfenced}. */
-  CompletableFuture<Boolean> confirmUnfenced() {
-    return writer.confirmUnfenced();
+  CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
+    return writer.confirmUnfenced(clocks);
   }
 
   /** No edit added after this call goes before the result. */

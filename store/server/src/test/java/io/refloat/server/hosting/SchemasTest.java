@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
-import io.refloat.protocol.TimeWire;
-import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.server.lifecycle.ToldTime;
 import io.refloat.shard.model.Schema;
 import io.refloat.simulation.Simulation;
 import java.util.List;
@@ -25,7 +24,7 @@ class SchemasTest {
         1,
         simulation -> {
           Environment node = simulation.driver();
-          var clock = new ServerClock(node, Timeouts.DEFAULT);
+          var clock = new ServerClock(node, "machine", Timeouts.DEFAULT);
           var schemas = new Schemas(clock);
           var table = TableSchema.newBuilder().setId(1);
           table.addFamiliesBuilder().setName("f").addFormerBuilder().setMaxAgeMicros(HOUR_MICROS);
@@ -33,11 +32,7 @@ class SchemasTest {
           Supplier<Schema> schema = requireNonNull(schemas.follow(1));
 
           clock.adjust(
-              node.nanos(),
-              ClusterTime.newBuilder()
-                  .setNowMicros(node.wallMicros() - 2 * HOUR_MICROS)
-                  .setSteps(TimeWire.encode(TimeSteps.NONE.after(-2 * HOUR_MICROS)))
-                  .build());
+              ToldTime.of(clock, node.wallMicros(), TimeSteps.NONE.after(-2 * HOUR_MICROS)));
 
           assertThat(schema.get().named("f").former().getFirst().oldestKeptMicros())
               .isEqualTo(clock.now().micros() - HOUR_MICROS);

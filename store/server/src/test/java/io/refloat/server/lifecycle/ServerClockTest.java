@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
-import io.refloat.protocol.TimeWire;
+import io.refloat.environment.clock.Bounds;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ServerClockTest {
@@ -22,16 +22,15 @@ class ServerClockTest {
           SimulatedNode truth = simulation.driver();
           SimulatedNode server = simulation.node("server");
           server.jumpClock(Duration.ofHours(2));
-          var clock = new ServerClock(server, Timeouts.DEFAULT);
+          var clock = new ServerClock(server, "machine", Timeouts.DEFAULT);
 
-          long sent = server.nanos();
+          ClusterTime late = ToldTime.of(clock, truth.wallMicros(), TimeSteps.NONE);
           truth.sleep(Duration.ofMinutes(10));
-          clock.adjust(sent, ClusterTime.newBuilder().setNowMicros(truth.wallMicros()).build());
-          assertThat(clock.report().getClusterMicros()).isLessThanOrEqualTo(truth.wallMicros());
+          clock.adjust(late);
+          assertThat(clock.report().hasOffset()).isFalse();
 
-          sent = server.nanos();
-          clock.adjust(sent, ClusterTime.newBuilder().setNowMicros(truth.wallMicros()).build());
-          assertThat(clock.report().getClusterMicros()).isEqualTo(truth.wallMicros());
+          clock.adjust(ToldTime.of(clock, truth.wallMicros(), TimeSteps.NONE));
+          assertThat(clock.now().micros()).isEqualTo(truth.wallMicros());
         });
   }
 
@@ -42,21 +41,17 @@ class ServerClockTest {
         1,
         simulation -> {
           SimulatedNode server = simulation.node("server");
-          var clock = new ServerClock(server, Timeouts.DEFAULT);
+          var clock = new ServerClock(server, "machine", Timeouts.DEFAULT);
           long now = server.wallMicros();
-          clock.adjust(server.nanos(), timeOf(now, TimeSteps.NONE));
-          clock.confirmed(List.of());
+          clock.adjust(ToldTime.of(clock, now, TimeSteps.NONE));
+          clock.confirm(0, Bounds.exactly(now - ProcessClocks.monotonicMicros(server)));
 
           TimeSteps next = TimeSteps.NONE.afterColdStart();
-          clock.adjust(server.nanos(), timeOf(now + 1_000_000, next));
+          clock.adjust(ToldTime.of(clock, now + 1_000_000, next));
           assertThat(clock.expiry().micros()).isEqualTo(now);
 
-          clock.adjust(server.nanos(), timeOf(now - 1_000_000, next.afterColdStart()));
+          clock.adjust(ToldTime.of(clock, now - 1_000_000, next.afterColdStart()));
           assertThat(clock.expiry().micros()).isEqualTo(now - 1_000_000);
         });
-  }
-
-  private static ClusterTime timeOf(long micros, TimeSteps steps) {
-    return ClusterTime.newBuilder().setNowMicros(micros).setSteps(TimeWire.encode(steps)).build();
   }
 }

@@ -39,7 +39,7 @@ class CallRunnerTest {
 
     // An older read, so that these cannot overdraw.
     try (var _ = budget.reserve(MemoryBudget.Use.LARGE_READ, 1)) {
-      new CallRunner<>(gets, call, scheduler, _ -> 1, environment)
+      new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
           .beginFromMemory(_ -> false)
           .run();
     }
@@ -68,7 +68,9 @@ class CallRunnerTest {
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget);
 
-    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
+    new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
+        .beginFromMemory(_ -> false)
+        .run();
 
     assertThat(reply.join()).hasSize(GETS).containsOnly(false);
     reply.sent().complete(true);
@@ -93,7 +95,9 @@ class CallRunnerTest {
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20));
 
-    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
+    new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
+        .beginFromMemory(_ -> false)
+        .run();
 
     assertThat(reply)
         .failsWithin(Duration.ofMinutes(1))
@@ -142,7 +146,9 @@ class CallRunnerTest {
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
     var call = new PendingCall<>(items, terms, node, reply);
     var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20));
-    new CallRunner<>(items, call, scheduler, _ -> 1, node).beginFromMemory(_ -> false).run();
+    new CallRunner<>(items, call, scheduler, _ -> 1, () -> true, node)
+        .beginFromMemory(_ -> false)
+        .run();
     return reply.get();
   }
 

@@ -58,7 +58,7 @@ class UnreadRepliesTest {
             null, Progress::newBuilder, scheduler::areReadsWaitingForMemory, () -> {});
     var get = new LargeGet();
     var call = new PendingCall<>(get, terms, server, reply);
-    var runner = new CallRunner<>(get, call, scheduler, _ -> 1, server);
+    var runner = new CallRunner<>(get, call, scheduler, _ -> 1, () -> true, server);
     scheduler.compute(1, runner.dueNanos(), () -> runner.beginFromMemory(_ -> false));
     return reply;
   }

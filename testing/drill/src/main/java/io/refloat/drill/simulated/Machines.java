@@ -23,7 +23,7 @@ import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
-import io.refloat.storage.ClockReading;
+import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -32,11 +32,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +50,13 @@ final class Machines {
   private static final String RACK = "rack";
   private static final int COORDINATOR_PORT = 1;
   private static final int SERVER_PORT = 2;
+
+  /** Where the file nodes are, whose monotonic clocks can be read. HDFS has none such. */
+  enum Storage {
+    WITHOUT_CLOCKS,
+    ON_OTHER_MACHINES,
+    ON_THE_SAME_MACHINES
+  }
 
   final List<Machine> all;
   final RefloatClient client;
@@ -66,17 +73,25 @@ final class Machines {
   Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
   private final MemoryStorage storage;
+  private final Storage kindOfStorage;
+  private final StorageClocks fileNodes = new StorageClocks(RACK);
   private final List<Address> coordinators;
 
   /** Starts them all. */
   Machines(Simulation simulation, int count) {
+    this(simulation, count, Storage.WITHOUT_CLOCKS);
+  }
+
+  Machines(Simulation simulation, int count, Storage kindOfStorage) {
     this.simulation = simulation;
+    this.kindOfStorage = kindOfStorage;
+    for (int i = 1; kindOfStorage == Storage.ON_OTHER_MACHINES && i <= 3; i++) {
+      fileNodes.serveOn(simulation.node("files-" + i));
+    }
     storage = new MemoryStorage(simulation.node("storage"));
     all = IntStream.rangeClosed(1, count).mapToObj(i -> new Machine("machine-" + i)).toList();
     coordinators = all.stream().limit(2).map(it -> new Address(it.host, COORDINATOR_PORT)).toList();
-    SimulatedNode driver = simulation.driver();
-    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
-    client = RefloatClient.connect(coordinators, options, driver.network(), driver);
+    client = clientOn(simulation.driver());
     all.forEach(Machine::start);
   }
 
@@ -84,6 +99,21 @@ final class Machines {
   void closeMarks() {
     storageOf(simulation.driver())
         .fenceLog(new StoragePath(StorageLayout.COLD_STARTS + (mostColdStartsTold + 1)));
+  }
+
+  RefloatClient clientOn(SimulatedNode node) {
+    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
+    return RefloatClient.connect(coordinators, options, node.network(), node);
+  }
+
+  /** It still reaches storage, and clients reach it. */
+  void cutFromTheOthers(Machine machine) {
+    for (Machine other : all) {
+      if (!other.equals(machine)) {
+        simulation.links().cut(machine.host, other.host);
+        simulation.links().cut(other.host, machine.host);
+      }
+    }
   }
 
   private MemoryStorage storageOf(SimulatedNode node) {
@@ -102,14 +132,18 @@ final class Machines {
     MemoryStorage client = storageOf(node);
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (storageShowsItsClock && method.getName().equals("readClocks")) {
-            @SuppressWarnings("unchecked")
-            var each = (Consumer<ClockReading>) arguments[0];
-            long wall = simulation.driver().wallMicros();
-            each.accept(new ClockReading("storage", "storage", RACK, wall, node.nanos()));
+          if (method.getName().equals("readClocks")) {
+            var calls = new ArrayList<>(fileNodes.read(node, (Integer) arguments[0]));
+            if (storageShowsItsClock) {
+              calls.add(
+                  CompletableFuture.completedFuture(
+                      fileNodes.wallClock(node, simulation.driver())));
+            }
+            return calls;
           }
           try {
-            return method.invoke(client, arguments);
+            Object result = method.invoke(client, arguments);
+            return result instanceof LogWriter log ? fileNodes.confirming(log, node) : result;
           } catch (InvocationTargetException e) {
             throw e.getCause();
           }
@@ -158,6 +192,7 @@ final class Machines {
     private final String host;
     private @Nullable SimulatedNode coordinator;
     private @Nullable SimulatedNode server;
+    private @Nullable SimulatedNode fileNode;
     private Duration error = Duration.ZERO;
 
     private Machine(String host) {
@@ -182,6 +217,9 @@ final class Machines {
 
     private void startServer() {
       server = startServer(host, SERVER_PORT);
+      if (fileNode == null && kindOfStorage == Storage.ON_THE_SAME_MACHINES) {
+        fileNode = fileNodes.serveOn(boot());
+      }
     }
 
     /** The caller ends it. */
@@ -209,6 +247,10 @@ final class Machines {
 
     /** Those that have not been killed. */
     List<SimulatedNode> processes() {
+      return Stream.concat(processesOfTheStore().stream(), Stream.ofNullable(fileNode)).toList();
+    }
+
+    List<SimulatedNode> processesOfTheStore() {
       return Stream.concat(Stream.ofNullable(coordinator), Stream.ofNullable(server)).toList();
     }
 
@@ -238,6 +280,8 @@ final class Machines {
       killCoordinator();
       Stream.ofNullable(server).forEach(SimulatedNode::kill);
       server = null;
+      Stream.ofNullable(fileNode).forEach(SimulatedNode::kill);
+      fileNode = null;
     }
 
     /** It lasts through a power cut. */

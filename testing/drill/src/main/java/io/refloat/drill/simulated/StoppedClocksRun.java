@@ -34,18 +34,22 @@ final class StoppedClocksRun {
   private final Machines machines;
   private final AgeingTables tables;
 
-  private StoppedClocksRun(Simulation simulation) throws InterruptedException {
+  private StoppedClocksRun(Simulation simulation, Machines.Storage storage)
+      throws InterruptedException {
     this.simulation = simulation;
     driver = simulation.driver();
     random = simulation.random();
-    machines = new Machines(simulation, random.nextInt(2, 6));
+    machines = new Machines(simulation, random.nextInt(2, 6), storage);
     machines.storageShowsItsClock = random.nextBoolean();
     tables = new AgeingTables(simulation, machines);
   }
 
   /** Throws an {@link AssertionError} that names the seed and the first broken promise. */
   static void of(long seed) {
-    Simulation.run(seed, simulation -> new StoppedClocksRun(simulation).perform());
+    for (Machines.Storage storage : Machines.Storage.values()) {
+      log.info("The storage is {}", storage);
+      Simulation.run(seed, simulation -> new StoppedClocksRun(simulation, storage).perform());
+    }
   }
 
   private void perform() throws InterruptedException {
@@ -119,10 +123,10 @@ final class StoppedClocksRun {
       blows.add(noted("cut the power of " + machine, machine::cutPower));
       cures.add(noted("start " + machine, machine::restore));
     } else if (kind == 1) {
-      blows.add(noted("isolate " + machine, () -> cutFromMachines(machine)));
+      blows.add(noted("isolate " + machine, () -> machines.cutFromTheOthers(machine)));
       cures.add(noted("heal", simulation.links()::heal));
     } else {
-      List<SimulatedNode> paused = machine.processes();
+      List<SimulatedNode> paused = machine.processesOfTheStore();
       blows.add(noted("pause " + machine, () -> paused.forEach(SimulatedNode::pause)));
       cures.add(noted("resume the server of " + machine, machine.server()::resume));
       if (kind == 2) {
@@ -133,16 +137,6 @@ final class StoppedClocksRun {
         cures.add(noted("start the coordinator of " + machine, machine::restore));
       } else if (paused.size() > 1) {
         cures.add(noted("resume the coordinator of " + machine, machine.coordinator()::resume));
-      }
-    }
-  }
-
-  /** It still reaches storage, and clients reach it. */
-  private void cutFromMachines(Machine machine) {
-    for (Machine other : machines.all) {
-      if (!other.equals(machine)) {
-        simulation.links().cut(machine.toString(), other.toString());
-        simulation.links().cut(other.toString(), machine.toString());
       }
     }
   }

@@ -87,7 +87,7 @@ class RunningTimeTest {
     Simulation.run(
         1,
         simulation -> {
-          var machines = new Machines(simulation, 3);
+          var machines = new Machines(simulation, 3, storage());
           machines.all.getLast().cutPower();
           var cluster = new Cluster(simulation, machines, ofHours(1));
           cluster.count();
@@ -115,7 +115,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C63", failsWith = "expected: 7200L but was: 0L")
   void aStepOfAllClocksIsFollowedThoughCoordinatorsKeepChanging() {
     run(
         3,
@@ -143,7 +142,7 @@ class RunningTimeTest {
     givesTrueTimestampsAfterAMoveIfTheseStart(0, 1);
   }
 
-  private static void givesTrueTimestampsAfterAMoveIfTheseStart(int... which) {
+  private void givesTrueTimestampsAfterAMoveIfTheseStart(int... which) {
     run(
         6,
         Duration.ZERO,
@@ -420,7 +419,7 @@ class RunningTimeTest {
   }
 
   /** The mishap befalls a machine that has neither the table nor a coordinator. */
-  private static void staysHiddenWhenTheCoordinatorWakes(Consumer<Machine> mishap) {
+  private void staysHiddenWhenTheCoordinatorWakes(Consumer<Machine> mishap) {
     run(
         5,
         ofMinutes(1),
@@ -559,7 +558,7 @@ class RunningTimeTest {
     servesThoughAMarkTakes(ofSeconds(8));
   }
 
-  private static void servesThoughAMarkTakes(Duration time) {
+  private void servesThoughAMarkTakes(Duration time) {
     run(
         3,
         ofDays(365),
@@ -677,7 +676,7 @@ class RunningTimeTest {
   }
 
   /** In one rack, a server first asks the next two for the time. */
-  private static void staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(Integer... which) {
+  private void staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(Integer... which) {
     run(
         7,
         ofSeconds(1),
@@ -1008,12 +1007,11 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C48", failsWith = "to be true but was false")
   void norDoesOneAtSixtyTimesItsRate() {
     expiresNothingEarlyAt(60);
   }
 
-  private static void expiresNothingEarlyAt(int times) {
+  private void expiresNothingEarlyAt(int times) {
     run(
         3,
         ofSeconds(30),
@@ -1056,12 +1054,11 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C91", failsWith = "to be between: [-2L, 2L]")
   void norDoThoseOfTwoOfThreeMachinesWithAServer() {
     staysTrueAfterBriefSuspensionsOfTwo(_ -> {});
   }
 
-  private static void staysTrueAfterBriefSuspensionsOfTwo(Script before) {
+  private void staysTrueAfterBriefSuspensionsOfTwo(Script before) {
     run(
         3,
         ofMinutes(5),
@@ -1081,7 +1078,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C62", failsWith = "to be true but was false")
   void withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved() {
     for (int fast : List.of(0, 1, 2)) {
       run(
@@ -1128,7 +1124,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C45", failsWith = "to be true but was false")
   void smallLeapsOfOneOfTwoMachinesDoNotAddUp() {
     run(
         2,
@@ -1347,7 +1342,7 @@ class RunningTimeTest {
     servesWithNoCoordinator(cluster -> cluster.machines.all.getLast().cutPower());
   }
 
-  private static void servesWithNoCoordinator(Script mishap) {
+  final void servesWithNoCoordinator(Script mishap) {
     run(
         2,
         ofSeconds(30),
@@ -1668,6 +1663,10 @@ class RunningTimeTest {
   @Test
   @KnownBug(id = "C44", failsWith = "expected: 0L but was: -")
   void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
+    givesTrueTimestampsOnWakingAlone();
+  }
+
+  final void givesTrueTimestampsOnWakingAlone() {
     run(
         3,
         ofSeconds(40),
@@ -1769,18 +1768,24 @@ class RunningTimeTest {
     }
   }
 
-  private interface Script {
+  interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
 
-  private static void run(int machines, Duration maxAge, Script script) {
+  /** Like HDFS. */
+  Machines.Storage storage() {
+    return Machines.Storage.WITHOUT_CLOCKS;
+  }
+
+  final void run(int machines, Duration maxAge, Script script) {
     Simulation.run(
         1,
         simulation ->
-            script.run(new Cluster(simulation, new Machines(simulation, machines), maxAge)));
+            script.run(
+                new Cluster(simulation, new Machines(simulation, machines, storage()), maxAge)));
   }
 
-  private static final class Cluster {
+  static final class Cluster {
     final Simulation simulation;
     final Machines machines;
     final Table table;

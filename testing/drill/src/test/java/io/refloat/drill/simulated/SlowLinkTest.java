@@ -10,7 +10,6 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -28,20 +27,17 @@ class SlowLinkTest {
   }
 
   @Test
-  @KnownBug(id = "C72", failsWith = "needs the cluster's time")
   void shardsServeThoughEveryOtherServerHasRestarted() {
     servesWhileOthersRestart(3, 2, ofMillis(700));
   }
 
   @Test
-  @KnownBug(id = "C72", failsWith = "needs the cluster's time")
   void aServerThatIsJustTooFarToConfirmItsTimeLosesItsShards() {
     servesWhileOthersRestart(3, 0, ofMillis(500));
   }
 
   /** Here the slow machine has neither the active coordinator nor a shard. */
   @Test
-  @KnownBug(id = "C83", failsWith = "needs the cluster's time")
   void aHealthyServerServesThoughItsOnlyWitnessHasJoinedOverASlowLink() {
     Simulation.run(
         1,

@@ -103,7 +103,7 @@ public final class MonthsSimulation implements Drill {
                 opened.register(
                     new StoreOnFileService(simulation, TIMEOUTS, SNAPSHOT_EVERY, scratch));
             store.start();
-            // Once a table has a limit on age, a server that joins waits for half of LIMIT.
+            // Until every server has joined.
             simulation.driver().sleep(Duration.ofSeconds(10));
             try (RefloatClient operator = store.connect(CLIENT);
                 SharedStorage storage = store.storage()) {

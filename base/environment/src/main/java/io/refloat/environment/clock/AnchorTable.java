@@ -1,0 +1,100 @@
+package io.refloat.environment.clock;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The anchors that one process holds for others. Not safe for several threads.
+ *
+ * <p>A reading gives an anchor only once a <em>later</em> question has found the holder's clock
+ * right. Its machine may have been suspended between two answers to the same question.
+ */
+final class AnchorTable {
+  private record Held(Anchor anchor, long heardAt) {}
+
+  private final ClockLimits limits;
+  private final Map<Long, Held> byProcess = new LinkedHashMap<>();
+  private final Map<String, ClockReading> waiting = new LinkedHashMap<>();
+
+  AnchorTable(ClockLimits limits) {
+    this.limits = limits;
+  }
+
+  Optional<Anchor> of(long process) {
+    return Optional.ofNullable(byProcess.get(process)).map(Held::anchor);
+  }
+
+  List<Anchor> all() {
+    return byProcess.values().stream().map(Held::anchor).toList();
+  }
+
+  /** Replaces the anchor of that process, and of any that its node had before. */
+  void put(Anchor anchor, long now) {
+    if (!byProcess.containsKey(anchor.process())) {
+      byProcess.values().removeIf(it -> it.anchor().node().equals(anchor.node()));
+    }
+    byProcess.put(anchor.process(), new Held(anchor, now));
+  }
+
+  void remove(long process) {
+    byProcess.remove(process);
+  }
+
+  void note(ClockReading reading) {
+    if (reading.clocks().process() != 0) {
+      waiting.putIfAbsent(reading.node(), reading);
+    }
+  }
+
+  void clear() {
+    waiting.clear();
+    byProcess.clear();
+  }
+
+  /**
+   * A question that was put at {@code askedAt} has shown that the holder has this offset.
+   *
+   * @param evenSince the holder's last gap or correction
+   */
+  void settle(Bounds offset, long askedAt, long evenSince) {
+    for (ClockReading reading : List.copyOf(waiting.values())) {
+      if (reading.asked().most() <= askedAt) {
+        waiting.remove(reading.node());
+        if (reading.asked().least() >= Math.max(evenSince, askedAt - limits.freshness())) {
+          put(anchorBy(reading, offset), askedAt);
+        }
+      }
+    }
+    byProcess
+        .values()
+        .removeIf(it -> askedAt - Math.max(it.heardAt(), evenSince) > limits.settling());
+  }
+
+  /** The running time has been slewed. */
+  void shift(long micros) {
+    byProcess.replaceAll(
+        (process, it) ->
+            new Held(it.anchor().with(it.anchor().offset().plus(micros)), it.heardAt()));
+  }
+
+  /** One that still agrees is only narrowed, or it would follow the holder's own clock. */
+  private Anchor anchorBy(ClockReading reading, Bounds ownOffset) {
+    ProcessClocks.Values clocks = reading.clocks();
+    Bounds found = ownOffset.minus(reading.offsetOf(Bounds.exactly(clocks.monotonic())));
+    Bounds offset =
+        of(clocks.process())
+            .map(Anchor::offset)
+            .filter(it -> it.isNear(found, limits.agreement()))
+            .map(it -> it.narrowedBy(found))
+            .orElse(found);
+    return new Anchor(
+        clocks.process(),
+        reading.node(),
+        reading.machine(),
+        reading.isStorage(),
+        offset,
+        clocks.monotonic());
+  }
+}

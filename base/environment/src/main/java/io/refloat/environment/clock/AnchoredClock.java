@@ -1,0 +1,256 @@
+package io.refloat.environment.clock;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.refloat.environment.TimeSteps;
+import io.refloat.environment.clock.ClockReading.OwnAnchor;
+import io.refloat.environment.clock.TimeRule.Evidence;
+import io.refloat.environment.clock.TimeRule.Wall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The running time in one server or active coordinator. It puts readings before the {@link
+ * TimeRule}, and anchors its own clock and the others by the result. Moments are on this process's
+ * monotonic clock. Safe to use from any thread.
+ */
+public final class AnchoredClock {
+  private static final Logger log = LoggerFactory.getLogger(AnchoredClock.class);
+
+  private final ProcessClocks clocks;
+  private final String machine;
+  private final ClockLimits limits;
+  private final TimeRule rule;
+  private final LocalClock local;
+
+  // Guarded by this.
+  private final AnchorTable others;
+  private boolean isOnlyMachine;
+
+  public AnchoredClock(ProcessClocks clocks, String machine, ClockLimits limits, TimeSteps steps) {
+    this.clocks = clocks;
+    this.machine = machine;
+    this.limits = limits;
+    rule = new TimeRule(limits);
+    local = new LocalClock(clocks, limits, steps);
+    others = new AnchorTable(limits);
+  }
+
+  /** Call it at least every period, or the process will seem to have been paused. */
+  public LocalClock.State now() {
+    return local.now();
+  }
+
+  /** The same, for one who is about to ask for other clocks. */
+  public LocalClock.State asking() {
+    return local.asking();
+  }
+
+  public ClockReading ownReading() {
+    // In this order, so that a leap which the values show is counted as missed.
+    ProcessClocks.Values values = clocks.read();
+    OwnAnchor anchor = local.anchor();
+    return new ClockReading("", machine, false, values, Bounds.exactly(values.monotonic()), anchor);
+  }
+
+  /** In a cluster of one machine, each process counts as one. */
+  public synchronized void setOnlyMachine(boolean isOnly) {
+    isOnlyMachine = isOnly;
+  }
+
+  /** Takes in every reading as it arrives, also one that is too late for a decision. */
+  public synchronized void note(ClockReading reading) {
+    LocalClock.State now = now();
+    if (reading.asked().least() < now.evenSince()) {
+      return;
+    }
+    others.note(reading);
+    Bounds own = now.offset();
+    if (own != null && (isOnlyMachine || !reading.machine().equals(machine))) {
+      voiceOf(reading)
+          .ifPresent(it -> local.answered(own.least() - it.time().least() <= limits.agreement()));
+    }
+  }
+
+  /** Decides the time only if another machine agrees with this clock, and none disagrees. */
+  public synchronized Optional<Bounds> confirm(List<ClockReading> readings, long askedAt) {
+    LocalClock.State now = now();
+    Bounds own = now.offset();
+    List<Voice> voices = voices(readings);
+    if (own == null || !voices.stream().allMatch(it -> it.time().isNear(own, limits.agreement()))) {
+      return Optional.empty();
+    }
+    return rule.latestOfTwoMachines(voices).filter(it -> settle(now, it, readings, askedAt));
+  }
+
+  /**
+   * Decides the time by the answers to questions that were put at {@code askedAt} or later, and
+   * gives it as an offset. This clock is corrected if it is wrong.
+   */
+  public synchronized Optional<Bounds> decide(
+      List<ClockReading> readings, long askedAt, Peers peers, boolean heedsWallClocks) {
+    LocalClock.State now = now();
+    return rule.decide(evidence(readings, peers, heedsWallClocks))
+        .filter(it -> settle(now, it, readings, askedAt));
+  }
+
+  /** Those of the readings that are anchored, and this process's own. */
+  public synchronized List<Voice> voices(List<ClockReading> readings) {
+    return withOwn(readings).stream().flatMap(it -> voiceOf(it).stream()).toList();
+  }
+
+  /** How far that clock is ahead of this one, if both are anchored. */
+  public synchronized Optional<Bounds> leadOf(ClockReading reading) {
+    Bounds own = now().offset();
+    return own == null ? Optional.empty() : voiceOf(reading).map(it -> it.time().minus(own));
+  }
+
+  /** Moves towards a clock that agrees: as far as this one is uncertain, and then by the drift. */
+  public synchronized void follow(ClockReading reading, long driftMicros) {
+    LocalClock.State now = now();
+    Bounds own = now.offset();
+    Bounds shown = voiceOf(reading).map(Voice::time).orElse(null);
+    if (own != null && shown != null && own.isNear(shown, limits.agreement())) {
+      local.adjust(now.steps(), own.narrowedBy(shown));
+      slew(new Bounds(-driftMicros, driftMicros).nearestTo(shown.minus(own).nearestTo(0)));
+    }
+  }
+
+  /** Moves the running time a little, for every clock at once. */
+  public synchronized void slew(long micros) {
+    LocalClock.State now = now();
+    if (now.offset() != null && micros != 0) {
+      local.adjust(now.steps(), now.offset().plus(micros));
+      others.shift(micros);
+    }
+  }
+
+  /** The steps must have been through the same cold starts. */
+  public synchronized void step(TimeSteps steps) {
+    local.adjust(steps, now().offset());
+  }
+
+  /** Anchors this clock afresh, and voids all other anchors. */
+  public synchronized void restart(TimeSteps steps, Bounds offset) {
+    local.restart(steps, offset);
+    others.clear();
+  }
+
+  /**
+   * Takes in the coordinator's steps, and the anchor that it has for this clock. That replaces one
+   * that is void or disagrees, unless this clock has had a gap or a correction since.
+   *
+   * @return false, having changed nothing, if this clock has no anchor that goes with those steps
+   */
+  public synchronized boolean adopt(TimeSteps steps, @Nullable Anchor told) {
+    LocalClock.State now = now();
+    Bounds own = steps.coldStarts() == now.steps().coldStarts() ? now.offset() : null;
+    if (told != null
+        && told.checkedAt() >= Math.max(now.evenSince(), now.monotonic() - limits.freshness())
+        && (own == null || !own.isNear(told.offset(), limits.agreement()))) {
+      restart(steps, told.offset());
+      return true;
+    }
+    if (own != null) {
+      step(steps);
+    }
+    return own != null;
+  }
+
+  public synchronized List<Anchor> anchors() {
+    return others.all();
+  }
+
+  public synchronized void hold(Anchor anchor) {
+    others.put(anchor, now().monotonic());
+  }
+
+  public synchronized Optional<Anchor> anchorOf(long process) {
+    return others.of(process);
+  }
+
+  private boolean settle(
+      LocalClock.State judged, Bounds decided, List<ClockReading> readings, long askedAt) {
+    if (askedAt < judged.evenSince() || !local.settle(judged, decided)) {
+      return false;
+    }
+    long error = judged.offset() == null ? 0 : judged.offset().minus(decided).nearestTo(0);
+    if (Math.abs(error) > limits.skew()) {
+      log.warn(
+          "This machine's monotonic clock has {} {} s against those of others, which are followed",
+          error > 0 ? "gained" : "lost",
+          Math.abs(error) / 1_000_000);
+    }
+    for (ClockReading reading : readings) {
+      if (voiceOf(reading)
+          .filter(it -> !it.time().isNear(decided, limits.agreement()))
+          .isPresent()) {
+        others.remove(reading.clocks().process());
+      }
+    }
+    others.settle(decided, askedAt, now().evenSince());
+    readings.forEach(others::note);
+    return true;
+  }
+
+  private Evidence evidence(List<ClockReading> readings, Peers peers, boolean heedsWallClocks) {
+    TimeSteps steps = now().steps();
+    List<ClockReading> all = withOwn(readings);
+    // Whoever has missed a cold start has lost its say, and its peers may all have new anchors.
+    boolean isVoid =
+        all.stream().anyMatch(it -> it.own() != null && it.own().coldStarts() > steps.coldStarts());
+    List<Wall> walls =
+        all.stream()
+            .filter(it -> heedsWallClocks && !isVoid && voiceOf(it).isEmpty())
+            .map(
+                it ->
+                    new Wall(
+                        machineOf(it), it.wallOffset().plus(-steps.shiftMicros()), it.isStorage()))
+            .toList();
+    Set<String> heard = all.stream().map(ClockReading::node).collect(toSet());
+    List<Anchor> storage = others.all().stream().filter(Anchor::isStorage).toList();
+    boolean isFromEveryone =
+        peers.areAll()
+            && heard.containsAll(peers.nodes())
+            && storage.stream().allMatch(it -> heard.contains(it.node()));
+    boolean expectsOthers =
+        peers.spanMachines() || storage.stream().anyMatch(it -> !it.machine().equals(machine));
+    return new Evidence(
+        machineOf(all.get(0)),
+        voices(readings),
+        walls,
+        !isVoid && (isOnlyMachine || isFromEveryone),
+        !isOnlyMachine && expectsOthers);
+  }
+
+  private List<ClockReading> withOwn(List<ClockReading> readings) {
+    var all = new ArrayList<>(List.of(ownReading()));
+    readings.stream().filter(it -> it.clocks().process() != clocks.process()).forEach(all::add);
+    return all;
+  }
+
+  /** A process that keeps no time counts no gaps, but on this machine it has had the same leaps. */
+  private Optional<Voice> voiceOf(ClockReading reading) {
+    LocalClock.State now = now();
+    OwnAnchor own = reading.own();
+    if (own != null && own.coldStarts() == now.steps().coldStarts()) {
+      return Optional.of(voice(reading, own.offset(), own.missed(), own.alone()));
+    }
+    long missed = !isOnlyMachine && reading.machine().equals(machine) ? now.missed() : 0;
+    return others.of(reading.clocks().process()).map(it -> voice(reading, it.offset(), missed, 0));
+  }
+
+  private Voice voice(ClockReading reading, Bounds offset, long missed, long alone) {
+    Bounds time = reading.offsetOf(offset.plus(reading.clocks().monotonic()));
+    return new Voice(machineOf(reading), time, missed, alone);
+  }
+
+  private String machineOf(ClockReading reading) {
+    return isOnlyMachine ? Long.toString(reading.clocks().process()) : reading.machine();
+  }
+}

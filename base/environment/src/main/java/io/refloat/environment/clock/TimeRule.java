@@ -1,0 +1,127 @@
+package io.refloat.environment.clock;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Decides the running time from fresh readings, for servers and coordinators alike. It has no state
+ * and reads no clock. The result is right if at most one machine's monotonic clock has stood still,
+ * leapt or run fast, whatever else has been paused, cut off or killed.
+ */
+final class TimeRule {
+  /** The running time by the wall clock of a process that has no anchor. */
+  record Wall(String machine, Bounds time, boolean isStorage) {}
+
+  /**
+   * What one process has heard.
+   *
+   * @param machine its own
+   * @param isFromEveryone no clock that could know a later time is silent
+   * @param expectsOthers another machine has an anchored clock, or had one at the last decision
+   */
+  record Evidence(
+      String machine,
+      List<Voice> voices,
+      List<Wall> walls,
+      boolean isFromEveryone,
+      boolean expectsOthers) {}
+
+  private final ClockLimits limits;
+
+  TimeRule(ClockLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Empty if the evidence fits two different times. */
+  Optional<Bounds> decide(Evidence heard) {
+    Optional<Bounds> agreed = latestOfTwoMachines(heard.voices());
+    return heard.voices().stream()
+        .map(Voice::time)
+        .reduce(Bounds::earlier)
+        .flatMap(
+            earliest ->
+                ofOneThatRanAlone(heard.voices(), agreed.orElse(earliest))
+                    .or(() -> agreed)
+                    .or(() -> borneOutByAWallClock(heard))
+                    .or(() -> ifNoneKnowsBetter(heard, earliest)));
+  }
+
+  /** Rule 1. Clocks stand still together when their host does, but they do not leap together. */
+  Optional<Bounds> latestOfTwoMachines(List<Voice> voices) {
+    return latestOfTwoMachines(voices, limits.agreement());
+  }
+
+  private static Optional<Bounds> latestOfTwoMachines(List<Voice> voices, long mostApart) {
+    List<Voice> latestFirst =
+        voices.stream().sorted(comparingLong((Voice it) -> it.time().least()).reversed()).toList();
+    Bounds best = null;
+    for (int i = 1; i < latestFirst.size(); i++) {
+      Voice one = latestFirst.get(i);
+      for (int j = 0; j < i && (best == null || one.time().most() > best.most()); j++) {
+        Voice other = latestFirst.get(j);
+        if (!one.machine().equals(other.machine()) && one.time().isNear(other.time(), mostApart)) {
+          Bounds both = Bounds.earlier(one.time(), other.time());
+          best = best == null ? both : Bounds.later(best, both);
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** Rule 2. It leads by just as long as it called in vain, so the others stood still. */
+  private Optional<Bounds> ofOneThatRanAlone(List<Voice> voices, Bounds others) {
+    return voices.stream()
+        .filter(it -> it.missed() == 0 && it.alone() > 0)
+        .filter(it -> it.time().minus(others).least() > limits.agreement())
+        .filter(it -> it.time().plus(-it.alone()).isNear(others, limits.gap()))
+        .map(Voice::time)
+        .reduce(Bounds::later);
+  }
+
+  /**
+   * Rule 3. That wall clock would have to be wrong by just as much. Only one of storage can show
+   * that the asker's gap was a leap: another may have stood still for as long as the asker paused.
+   */
+  private Optional<Bounds> borneOutByAWallClock(Evidence heard) {
+    Voice latest =
+        heard.voices().stream().max(comparingLong(it -> it.time().least())).orElseThrow();
+    if (showsElsewhere(heard.walls().stream(), latest.machine(), latest.time())) {
+      return Optional.of(latest.time());
+    }
+    return heard.voices().stream()
+        .filter(it -> it.machine().equals(heard.machine()) && it.missed() > 0)
+        // Up to a period of each gap did pass.
+        .map(it -> new Bounds(it.seen().least(), it.seen().most() + limits.period()))
+        .filter(
+            it ->
+                showsElsewhere(heard.walls().stream().filter(Wall::isStorage), heard.machine(), it))
+        .findFirst();
+  }
+
+  private boolean showsElsewhere(Stream<Wall> walls, String machine, Bounds time) {
+    return walls.anyMatch(
+        it -> !it.machine().equals(machine) && it.time().isNear(time, limits.period()));
+  }
+
+  /**
+   * Rule 4. If all were heard, and none saw much more time pass, it is the latest time that two
+   * machines have reached. A machine bears out none of its own gaps, and gives up only those, since
+   * another may be having its gap borne out just now.
+   */
+  private Optional<Bounds> ifNoneKnowsBetter(Evidence heard, Bounds earliest) {
+    List<Voice> voices = heard.voices();
+    boolean oneWillDo =
+        !heard.expectsOthers() && voices.stream().anyMatch(it -> it.missed() <= limits.skew());
+    long latestSeen =
+        voices.stream()
+            .mapToLong(it -> (it.machine().equals(heard.machine()) ? it.seen() : it.time()).least())
+            .max()
+            .orElseThrow();
+    return latestOfTwoMachines(voices, Long.MAX_VALUE)
+        .or(() -> Optional.of(earliest).filter(it -> oneWillDo))
+        .filter(it -> heard.isFromEveryone() && latestSeen - it.most() <= limits.lead());
+  }
+}

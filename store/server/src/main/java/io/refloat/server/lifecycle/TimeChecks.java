@@ -1,0 +1,125 @@
+package io.refloat.server.lifecycle;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.LocalClock;
+import io.refloat.protocol.data.WriteRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds each request that depends on a cell's age a second clock: one of another machine, read
+ * after the request was made. For a write that is usually its client's, and for a read those of the
+ * file nodes that confirm it. Only where they do not agree does a request wait for {@link
+ * Witnesses}.
+ */
+public final class TimeChecks {
+  private static final int CLIENTS_REMEMBERED = 4_096;
+
+  /**
+   * What a request must wait for.
+   *
+   * @param before says whether it may touch tables with a limit on age
+   * @param after says whether what it has read may be answered. It may block
+   */
+  public record Check(CompletableFuture<Boolean> before, BooleanSupplier after) {
+    private static final Check NOT_NEEDED = beforehand(completedFuture(false));
+    private static final Check PASSED = beforehand(completedFuture(true));
+
+    private static Check beforehand(CompletableFuture<Boolean> round) {
+      return new Check(round, () -> true);
+    }
+  }
+
+  /** How far a client's wall clock was ahead of the cluster's time, when witnesses were asked. */
+  private record ClientClock(long client, long leadMicros, boolean wasConfirmed) {}
+
+  private final ServerClock clock;
+  private final Witnesses witnesses;
+  private final long machine;
+  private final ClockLimits limits;
+  private final AtomicReferenceArray<@Nullable ClientClock> clients =
+      new AtomicReferenceArray<>(CLIENTS_REMEMBERED);
+
+  /**
+   * Knows no client's clock at first.
+   *
+   * @param machine as clients on it name it, or 0 if that is unknown
+   */
+  public TimeChecks(ServerClock clock, Witnesses witnesses, long machine, Timeouts timeouts) {
+    this.clock = clock;
+    this.witnesses = witnesses;
+    this.machine = machine;
+    limits = ClockLimits.of(timeouts);
+  }
+
+  public Check ofRead(boolean limitsAge) {
+    if (!limitsAge) {
+      return Check.NOT_NEEDED;
+    }
+    LocalClock.State arrived = clock.anchored().now();
+    if (!witnesses.isSettled(arrived)) {
+      return Check.beforehand(witnesses.confirm());
+    }
+    CompletableFuture<Boolean> beside =
+        witnesses.hearsStorage(arrived) ? null : witnesses.confirm();
+    return new Check(
+        completedFuture(true),
+        () ->
+            (witnesses.hasStorageAgreedSince(arrived)
+                    || (beside == null ? witnesses.confirm() : beside).join())
+                && timeLostSince(arrived) <= limits.agreement());
+  }
+
+  /** A client can make the server ask, but never moves the time. */
+  public Check ofWrite(boolean limitsAge, WriteRequest request) {
+    LocalClock.State arrived = clock.anchored().now();
+    long lead = request.getWallMicros() - arrived.running() - arrived.steps().shiftMicros();
+    int slot = Math.floorMod(request.getClientId(), CLIENTS_REMEMBERED);
+    ClientClock last = clients.get(slot);
+    ClientClock known = last != null && last.client() == request.getClientId() ? last : null;
+    // It gains if this clock stands still, and loses for as long as the request is on its way.
+    long gained = lead - (known == null ? 0 : known.leadMicros());
+    if (!limitsAge && gained <= limits.skew() && !witnesses.isInDoubt()) {
+      return Check.NOT_NEEDED;
+    }
+    if (known != null
+        && known.wasConfirmed()
+        && gained <= limits.agreement()
+        && gained >= -limits.period()
+        && isFromAnotherMachine(request)
+        && witnesses.isSettled(arrived)) {
+      return Check.PASSED;
+    }
+    return Check.beforehand(
+        witnesses
+            .confirm()
+            .thenApply(
+                isConfirmed -> {
+                  long found = lead - timeLostSince(arrived);
+                  clients.set(slot, new ClientClock(request.getClientId(), found, isConfirmed));
+                  return isConfirmed;
+                }));
+  }
+
+  /** Whether tables with no limit on age may be written. */
+  public boolean mayStamp() {
+    return clock.mayStamp(clock.anchored().now());
+  }
+
+  private boolean isFromAnotherMachine(WriteRequest request) {
+    return machine != 0 && request.getMachine() != 0 && request.getMachine() != machine;
+  }
+
+  /** By how much this clock has been set forwards since then. */
+  private long timeLostSince(LocalClock.State then) {
+    LocalClock.State now = clock.anchored().now();
+    return now.offset() == null || then.offset() == null
+        ? 0
+        : now.offset().least() - then.offset().least() + then.missed();
+  }
+}

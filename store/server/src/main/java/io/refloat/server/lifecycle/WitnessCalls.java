@@ -1,0 +1,108 @@
+package io.refloat.server.lifecycle;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.ClockReading;
+import io.refloat.environment.clock.Peers;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.WitnessRequest;
+import io.refloat.storage.SharedStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Whom a server asks for their clocks. The list outlasts the coordinator that gave it. */
+public final class WitnessCalls {
+  private static final int ASKED_AT_FIRST = 2;
+
+  private final Network network;
+  private final List<Address> coordinators;
+  private final SharedStorage storage;
+  private final Environment environment;
+  private final Timeouts timeouts;
+
+  /** Those whose last answer was late, or none. They are not among the first that are asked. */
+  private final Set<String> slow = ConcurrentHashMap.newKeySet();
+
+  private volatile ClusterTime told = ClusterTime.getDefaultInstance();
+
+  public WitnessCalls(
+      Network network,
+      List<Address> coordinators,
+      SharedStorage storage,
+      Environment environment,
+      Timeouts timeouts) {
+    this.network = network;
+    this.coordinators = coordinators;
+    this.storage = storage;
+    this.environment = environment;
+    this.timeouts = timeouts;
+  }
+
+  void take(ClusterTime time) {
+    told = time;
+    slow.retainAll(time.getWitnessesList());
+  }
+
+  Peers peers() {
+    ClusterTime time = told;
+    List<String> servers =
+        Stream.concat(time.getWitnessesList().stream(), time.getNeighboursList().stream()).toList();
+    return new Peers(servers, time.getListsAll(), time.getWitnessesCount() > 0);
+  }
+
+  /** Two servers of other machines. The calls end after a short wait. */
+  List<CompletableFuture<ClockReading>> askAFew() {
+    return told.getWitnessesList().stream()
+        .filter(it -> !slow.contains(it))
+        .limit(ASKED_AT_FIRST)
+        .map(this::askBriefly)
+        .toList();
+  }
+
+  List<CompletableFuture<ClockReading>> askAll(Peers peers) {
+    var calls = new ArrayList<>(storage.readClocks(ClockLimits.STORAGE_NODES_ASKED));
+    peers.nodes().forEach(it -> calls.add(askServer(it)));
+    coordinators.forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    return calls;
+  }
+
+  private CompletableFuture<ClockReading> askBriefly(String server) {
+    CompletableFuture<ClockReading> call = askServer(server).copy();
+    Environment.Alarm late = environment.after(timeouts.lag(), () -> call.cancel(false));
+    return call.whenComplete(
+        (_, failure) -> {
+          late.cancel();
+          if (failure != null) {
+            slow.add(server);
+          }
+        });
+  }
+
+  private CompletableFuture<ClockReading> askServer(String server) {
+    long sent = environment.nanos();
+    return ask(Address.parse(server), HostingGrpc.getWitnessMethod())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
+                slow.remove(server);
+              }
+            });
+  }
+
+  private CompletableFuture<ClockReading> ask(
+      Address node, MethodDescriptor<WitnessRequest, ClockReport> method) {
+    return TimeWire.ask(network, node, method, environment, timeouts.clockSkew());
+  }
+}

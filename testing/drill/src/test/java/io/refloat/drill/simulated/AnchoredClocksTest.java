@@ -1,0 +1,153 @@
+package io.refloat.drill.simulated;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.drill.simulated.Machines.Storage;
+import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The edges of what the cluster's time can tell apart. */
+class AnchoredClocksTest {
+  @ParameterizedTest
+  @EnumSource(Storage.class)
+  void overlappingFaultsAndOneBadClockExpireNothingEarly(Storage storage) {
+    TimeErrors.Worst worst = MixedFaultsRun.of(1, MixedFaultsRun.World.STOPS, storage);
+
+    assertThat(worst.cellsBack()).isZero();
+    assertThat(worst.early()).isLessThanOrEqualTo(2_000);
+    assertThat(worst.ahead()).isLessThanOrEqualTo(2_000);
+  }
+
+  @Test
+  void twoRightClocksOfFiveGiveTrueTimestampsAfterAnOutageIfAThirdIsAhead() {
+    run(
+        5,
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          cluster.cutPower(ofMinutes(1));
+          cluster.start(Duration.ZERO, 0, 1);
+          cluster.start(ofHours(2), 2);
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void twoShortJumpsOfAllClocksDoNotPassForALongOneAcrossATakeover() {
+    run(
+        3,
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofSeconds(40));
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofSeconds(2));
+          cluster.setClocks(ofHours(2));
+          cluster.machines.all.forEach(Machine::restore);
+          cluster.sleep(ofSeconds(40));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  /** The faults that seed 4100053 of {@link StoppedClocksRun} once drew. */
+  @Test
+  void oneOfTwoMachinesWakesToTrueTimestampsThoughTheOtherLostPowerMeanwhile() {
+    run(
+        2,
+        Storage.ON_OTHER_MACHINES,
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.leaveOneCoordinator();
+          cluster.moveTo(all.getFirst());
+          all.getFirst().processes().forEach(SimulatedNode::suspend);
+          all.getLast().cutPower();
+          cluster.sleep(ofMillis(5_184));
+          all.getFirst().processes().forEach(SimulatedNode::resume);
+          all.getLast().start();
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void briefSuspensionsOfEitherOfTwoMachinesDoNotAddUp() {
+    for (int machine : List.of(0, 1)) {
+      staysTrueAfterSuspensions(Storage.WITHOUT_CLOCKS, machine, ofMillis(700));
+    }
+  }
+
+  @Test
+  void norDoBrieferOnesIfTwoOtherMachinesRunOn() {
+    staysTrueAfterSuspensions(Storage.ON_OTHER_MACHINES, 1, ofMillis(200));
+  }
+
+  @Test
+  @KnownBug(id = "C91", failsWith = "but was: -")
+  void norDoBrieferOnesIfOnlyOneRunsOn() {
+    staysTrueAfterSuspensions(Storage.WITHOUT_CLOCKS, 1, ofMillis(200));
+  }
+
+  @Test
+  @KnownBug(id = "C48", failsWith = "[after four minutes of five]")
+  void aFastClockThatNoOtherAnswersExpiresNothingEarly() {
+    expiresNothingEarlyOnTheLastMachine(Storage.WITHOUT_CLOCKS);
+  }
+
+  @Test
+  void norDoesOneThatOnlyFileNodesAnswer() {
+    expiresNothingEarlyOnTheLastMachine(Storage.ON_OTHER_MACHINES);
+  }
+
+  private static void expiresNothingEarlyOnTheLastMachine(Storage storage) {
+    run(
+        2,
+        storage,
+        cluster -> {
+          cluster.machines.all.getLast().cutPower();
+          cluster.sleep(ofSeconds(30));
+          cluster.put("r");
+          cluster.machines.all.getFirst().processes().forEach(it -> it.runAt(2));
+          cluster.sleep(ofMinutes(4));
+
+          assertThat(cluster.has("r")).as("after four minutes of five").isTrue();
+        });
+  }
+
+  private static void staysTrueAfterSuspensions(Storage storage, int machine, Duration length) {
+    run(
+        2,
+        storage,
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          List<SimulatedNode> stopped = cluster.machines.all.get(machine).processes();
+          for (int time = 0; time < 30; time++) {
+            stopped.forEach(SimulatedNode::suspend);
+            cluster.sleep(length);
+            stopped.forEach(SimulatedNode::resume);
+            cluster.sleep(ofMillis(1_330));
+          }
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  private static void run(int machines, Storage storage, Script script) {
+    Simulation.run(
+        1, it -> script.run(new Cluster(it, new Machines(it, machines, storage), ofMinutes(5))));
+  }
+}

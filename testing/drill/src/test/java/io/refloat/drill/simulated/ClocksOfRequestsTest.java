@@ -1,0 +1,103 @@
+package io.refloat.drill.simulated;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.drill.simulated.Machines.Storage;
+import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A request's second clock comes with a message that is sent anyway. */
+class ClocksOfRequestsTest {
+  private static final Duration AGE = ofSeconds(30);
+
+  @Test
+  void noOrdinaryRequestWaitsForWitnessesEvenIfItsClientsClockIsWrong() {
+    for (int owner = 0; owner < 3; owner++) {
+      int index = owner;
+      run(
+          AGE,
+          cluster -> {
+            cluster.moveTo(cluster.machines.all.get(index));
+            SimulatedNode client = cluster.simulation.node("client");
+            client.jumpClock(ofHours(2));
+            Table table = cluster.machines.clientOn(client).table("t");
+            millisBehind(cluster, table);
+            double before = waits(cluster);
+            assertThat(before).as("for a client's first write").isPositive();
+
+            for (int turn = 0; turn < 100; turn++) {
+              cluster.sleep(ofMillis(7L * turn));
+              assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
+            }
+
+            assertThat(waits(cluster)).isEqualTo(before);
+          });
+    }
+  }
+
+  @Test
+  void aClientThatWasSuspendedWithItsServerVouchesForNothing() {
+    stampsRightAfterASuspension(AGE, "machine-3", ofSeconds(45));
+  }
+
+  @Test
+  void aClientElsewhereShowsEvenABriefSuspension() {
+    stampsRightAfterASuspension(AGE, "client", ofMillis(300));
+  }
+
+  @Test
+  void itShowsALongOneToATableWithNoLimitOnAgeToo() {
+    stampsRightAfterASuspension(Duration.ZERO, "client", ofSeconds(45));
+  }
+
+  private static void stampsRightAfterASuspension(Duration age, String host, Duration length) {
+    run(
+        age,
+        cluster -> {
+          Machine owner = cluster.machines.all.getLast();
+          cluster.moveTo(owner);
+          SimulatedNode client = cluster.simulation.node(host);
+          Table table = cluster.machines.clientOn(client).table("t");
+          millisBehind(cluster, table);
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          List<SimulatedNode> stopped =
+              host.equals(owner.toString())
+                  ? List.of(owner.server(), client)
+                  : List.of(owner.server());
+          stopped.forEach(SimulatedNode::suspend);
+          cluster.sleep(length);
+          stopped.forEach(SimulatedNode::resume);
+
+          assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
+        });
+  }
+
+  private static long millisBehind(Cluster cluster, Table table) {
+    long sent = cluster.simulation.driver().wallMicros();
+    table.write(RowChange.of("r").put("f", "q", "v"));
+    return table
+        .get("r")
+        .map(row -> (sent - row.cells().getFirst().timestampMicros()) / 1_000)
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static double waits(Cluster cluster) {
+    return cluster.ownerOfTheTable().metrics().value("refloat_time_confirmation_waits_total");
+  }
+
+  private static void run(Duration age, Script script) {
+    Simulation.run(
+        1, it -> script.run(new Cluster(it, new Machines(it, 3, Storage.ON_OTHER_MACHINES), age)));
+  }
+}
