@@ -64,6 +64,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](starved-restart.md)
 - [From a power cut to the last shard open](cold-start.md)
 - [A time that no single machine decides](cluster-time.md)
+- [One function decides the running time](anchored-clocks.md)
 - [Raising a family's limits brings nothing back](raising-limits.md)
 - [What was hidden for its age never comes back](horizons.md)
 - [Rows that do not fit in one reply](wide-rows.md)
@@ -186,15 +187,18 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](bug-drained-server-gets-shards-that-others-fail-to-open.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md) | open |
-| C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | open |
+| C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | fixed |
 | C48 | [A monotonic clock that runs at many times its rate expires cells early](bug-very-fast-clock-is-believed.md) | open |
 | C50 | [If the last coordinator dies as it begins a cold start, tables with a limit on age stop](bug-unfinished-cold-start-stops-tables-with-an-age.md) | fixed |
-| C62 | [With servers on two machines and the coordinator on a third, a fast clock is believed](bug-third-machine-did-not-outvote-a-fast-clock.md) | open |
-| C63 | [Frequent takeovers put off a step of the cluster's time](bug-takeovers-put-off-a-step.md) | open |
+| C62 | [With servers on two machines and the coordinator on a third, a fast clock is believed](bug-third-machine-did-not-outvote-a-fast-clock.md) | fixed |
+| C63 | [Frequent takeovers put off a step of the cluster's time](bug-takeovers-put-off-a-step.md) | fixed |
 | C70 | [Most servers are evicted for a trouble that they share](bug-most-servers-are-evicted-for-one-pause.md) | open |
 | C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | open |
 | C73 | [A server whose link lost only large packets kept its shards](bug-link-that-loses-large-packets.md) | fixed |
 | C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | open |
+| C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | fixed |
+| C73 | [A server whose link loses only large packets keeps its shards](bug-link-that-loses-large-packets.md) | open |
+| C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | fixed |
 | C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | fixed |
 | C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | fixed |

@@ -1,10 +1,10 @@
 # With servers on two machines and the coordinator on a third, a fast clock is believed
 
-Id: C62. Status: open.
+Id: C62. Status: fixed.
 
 Found by: the developer, by reading. It is the part of [C45](bug-fast-clock-among-two-machines.md) that seemed curable.
 
-## What a user sees
+## What a user saw
 
 One of the three machines' monotonic clocks runs fast, and cells with a limit on age expire early. In virtual time, at twice the rate for 20 s, they were 20 s early if it was the coordinator's clock, and 9 s if it was a server's and the table was in use.
 Run servers on three machines.
@@ -21,4 +21,8 @@ A tester then suspended both servers' machines for a second, eight times, as a h
 The two faults [give the same readings](bug-brief-suspensions-of-most-machines-add-up.md), so only one of them can be met. A suspension is ordinary, and a fast clock takes faulty hardware, so we undid the fix.
 The test of the suspensions then still failed, because [the fix for C60](bug-fast-coordinator-outran-the-heartbeats.md) also let two servers outvote the coordinator. That now takes servers on three machines.
 
-**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved` is expected to fail. `briefSuspensionsOfBothMachinesWithAServerDoNotAddUp` failed with either fix as it was, and passes now.
+## The fix
+
+With [anchored clocks](anchored-clocks.md) the clocks of any two machines outvote a third, whatever runs there. The readings of the two faults are the same, but suspended machines also fail to answer for just that long, which the rule now heeds.
+
+**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved` and `briefSuspensionsOfBothMachinesWithAServerDoNotAddUp` both pass.

@@ -24,7 +24,7 @@ In each case the cluster sees exactly what it sees in another, in which it must 
 
 A fourth case was listed here: an expired cell showed again when most clocks went back, and that seemed the price of keeping new cells. The argument overlooked that old and new cells differ in their sequence. [Horizons](horizons.md) cured it (`anExpiredCellStaysHiddenWhenAllClocksGoBack`).
 
-We made the second case smaller by letting file nodes and standbys vote. Members of the catalog and the nodes of HDFS do not.
+We made the second case smaller by letting file nodes and standbys vote, and by stepping to [what most clocks have reached](anchored-clocks.md#the-vote). Members of the catalog and the nodes of HDFS do not.
 
 ## Attempts to break it
 

@@ -4,7 +4,7 @@ Id: C48. Status: open.
 
 Found by: the developer, in virtual time, while attacking the fix of [C46](bug-quick-small-leaps-add-up.md).
 
-## What a user sees
+## What a user saw
 
 One machine's monotonic clock gains over 2 s within about a quarter of a second, smoothly or in leaps of under half a second. Cells with a limit on age then expire early on every server, and timestamps are as far ahead.
 In virtual time, ten times the true rate cost nothing. Twelve times, for 20 s, cost 5 s on the coordinator's machine, and fifteen times cost 140 s on another. If the machine's timers do not speed up with its clock, five times can be enough.
@@ -24,4 +24,11 @@ We then built the rule that a far lead counts only from two machines, and that t
 No rule passes both. Of three machines, one that gains 3 s between two messages shows the same readings as two that were suspended for 3 s, as two virtual machines of one host can be.
 Either the two catch up with the third, or they outvote it. We keep what is right after the suspension, which is the likelier fault.
 
-**Test.** `RunningTimeTest.norDoesOneAtSixtyTimesItsRate` is expected to fail.
+## What is cured, and what is left
+
+That argument overlooked that suspended machines do not answer. With [anchored clocks](anchored-clocks.md) both tests pass, and no lead is believed on one machine's word while another's clock answers (`RunningTimeTest.norDoesOneAtSixtyTimesItsRate`).
+
+A fast clock is still believed while its machine has the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
+On any storage it is believed for a moment if it [turns fast just as its calls go unanswered](anchored-clocks.md#what-is-left).
+
+**Test.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

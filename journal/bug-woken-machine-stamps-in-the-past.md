@@ -17,7 +17,7 @@ That needs its wall clock to have stood still too: one that shows the suspension
 Take two runs. In one, this machine was suspended for 45 s, and the others stopped meanwhile. In the other, the others have just stopped, and the wall clocks have jumped ahead by 45 s for a moment. The machine sees the same in both.
 To follow the wall clocks at once would be right in the first. In the second it would put timestamps ahead, which is promised not to happen and [does not heal](bug-timestamps-without-right-clocks.md). To refuse for the minute that tells them apart would break the promise of 60 s.
 
-The monotonic clocks of file nodes could tell the two runs apart. They are not asked, and HDFS shows none.
+The monotonic clocks of file nodes could tell the two runs apart. They were not asked at first, and HDFS shows none.
 
 For the second case we tried a round of witnesses before every write, which goes on even if nobody answers. In virtual time it doubled the time of each put, from 1.1 to 2.2 ms.
 On a server that had lost its witnesses and the coordinators, each put took 4 s instead of 1 ms, and this page's test still failed. That all but stops plain tables after ordinary crashes, so it was undone.
@@ -28,3 +28,11 @@ On a server that had lost its witnesses and the coordinators, each put took 4 s 
 The run allows for that until 70 s after the spell, which is second 91. But the next spell has a cold start, and `AgeingTables.endTimeOff` replaces the allowance with one that ends at second 54.
 In a trial that kept the longer allowance and ran on, the seed passed, and timestamps were true from second 77, 61 s after the machine woke. The check was left as it is, so other fresh seeds can fail in the same way.
 Seed 4300370 does, the only one of 800. There timestamps were 14 s behind for 75 s, so a second fault can draw the minute out.
+
+## What is cured, and what is left
+
+With [anchored clocks](anchored-clocks.md) the file nodes' monotonic clocks count, and the same test passes in `RunningTimeWithFileNodesTest`. The second case is cured for a client on another machine, whose clock makes the server ask (`ClocksOfRequestsTest`).
+It stays on HDFS, and if every anchored file node has restarted meanwhile.
+
+Those two seeds pass now, but that proves little: the run draws its faults from the same randomness as the nodes, so new code gets other faults. `AnchoredClocksTest.oneOfTwoMachinesWakesToTrueTimestampsThoughTheOtherLostPowerMeanwhile` stages those of 4100053, with file nodes.
+On storage without clocks a fresh seed can still fail in that way.

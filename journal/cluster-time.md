@@ -35,12 +35,14 @@ The argument needs four things:
 - A server that knows of fewer steps than the coordinator opens no shard. If it has missed a cold start, no coordinator takes the running time from it.
 - A raised limit records the lowest timestamp that it kept, so no later step changes what it hid. The time does not step back until every server knows that timestamp.
 
-**Running time.** The answer to a heartbeat carries the time. The server knows that it was read somewhere between sending and receiving, and moves its own copy only as far as it must to fit that interval. Without a coordinator, the copy just runs on.
+**Running time.** Each server and the active coordinator work it out from [the anchored clocks](anchored-clocks.md) of several machines, so it runs on without a coordinator.
 A new coordinator takes the time over from the servers. If none remembers it, that is a *cold start*, and the time goes on from the record.
 
 **Deleting** cannot be undone, so it goes by a second time, which lags by one to two minutes: one on which most machines agreed, and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
 
 ## Monotonic clocks that stop or leap
+
+This section is the second design. [Anchored clocks](anchored-clocks.md) have replaced its copies of the time, its first two rules and its invariants. The record and the marks stay.
 
 A monotonic clock stands still while its machine is suspended, and a faulty hypervisor or processor can make it leap. Patches for single incidents [failed](bug-catching-up-expired-a-put.md). Three rules replaced them.
 
@@ -119,7 +121,7 @@ A majority is one of the machines that were recorded, not of those that happen t
 | when | the time steps (`ClusterClock`) |
 |---|---|
 | At a cold start | forwards, at once, when a majority agrees. After 10 s without one every table serves on the recorded line, `status` says that the time is in doubt, and the step is made as soon as there is one |
-| Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump. [A takeover begins that minute again](bug-takeovers-put-off-a-step.md) |
+| Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump. [A takeover does not begin that minute again](bug-takeovers-put-off-a-step.md) |
 | Before the cluster's first table | also when more machines back another time than ever backed this one |
 
 If most machines are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.
