@@ -48,7 +48,7 @@ A machine cannot tell that it was suspended. So a request to a table with a limi
 - **A read** goes ahead if the time was confirmed within the last heartbeat. The file nodes show their clocks as they confirm it. It is answered if one on another machine agrees and none is ahead. Otherwise it waits for witnesses, and is sent again if the server's clock was behind. On HDFS, or with a lease, the witnesses are asked beside the read.
 - **A write** carries its client's wall clock and its kernel's boot id. It is stamped at once if the client is on another machine, and its clock has gained at most 0.1 s on the server's since witnesses last confirmed a write of that client. A client can make the server ask, but never moves the time.
 
-Expiry runs at most 0.1 s past the confirmed time, and so is up to 0.2 s late on an idle server. In `ClocksOfRequestsTest`, none of 600 requests waits for a witness.
+Expiry runs at most 0.1 s past the confirmed time, and so is up to 0.2 s late on an idle server. A leap too small to be missed can hide a cell that 0.1 s early, and its horizon makes that final. In `ClocksOfRequestsTest`, none of 600 requests waits for a witness.
 Answers to appends carry no clock: on a stream they would need to say which message they follow, and only a read that logs a horizon is confirmed by one. That read sends the usual confirmation beside it.
 
 One case is weaker than before. If a client's and a server's virtual machines are suspended together, the client vouches for a stale stamp until the server's next heartbeat, and that cell expires early. Two machines' clocks have then failed, so no promise is broken, but two witnesses on another host would have noticed.
@@ -74,7 +74,26 @@ The design was first tried in a model, in which answers were instant and every p
 
 ## Old against new
 
-FIGURES
+`MixedFaultsRun` gives two builds the same faults for a seed: 130 s of overlapping crashes, pauses, cuts, slow links, slow logs, stuck fences and power cuts, on two to five machines. Cells live for 15 s. It excuses nothing, so a power cut counts as lateness.
+These are seeds 1 to 25, with the old code first in each pair. The old code had no horizons, and its storage showed only a wall clock where the new has three file nodes. The first four rows were measured before the last three fixes below.
+
+| clocks | storage | runs with a cell back | over 2 s early | a stamp over 5 s ahead | behind | a cell over 5 s late | mean of the worst lateness, s | cold starts | writes and reads answered |
+|---|---|---|---|---|---|---|---|---|---|
+| A minority of wall clocks is wrong | like HDFS | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 11, 11 | 12.8, 12.1 | 72, 40 | +1.6% |
+| | file nodes | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 11, 10 | 11.7, 11.0 | 73, 36 | +2.5% |
+| One machine stops or leaps | like HDFS | 0, 0 | 0, 0 | 0, 0 | 0, **1** | 13, 13 | 16.2, 15.7 | 84, 59 | +1.4% |
+| | file nodes | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 13, 11 | 14.3, 10.6 | 86, 44 | +4.3% |
+| It also runs at up to 60 times its rate | like HDFS | 2, 0 | 12, 3 | 11, 4 | 0, 0 | 11, **13** | 6.9, **14.3** | 90, 66 | +0.9% |
+| | file nodes | 2, 0 | 13, 1 | 12, 1 | 0, 0 | 12, 11 | 6.2, **10.6** | 96, 44 | +4.5% |
+
+Every run with an early cell or a stamp ahead had them with the old code too. Where the new is worse:
+- One stamp was 10.2 s behind, where the old was 4.6 s. A coordinator that was cut off made a cold start with no majority of clocks (C5).
+- With fast clocks expiry is later. The old code's early cells offset its outages, and the new makes a cold start where the old believed the clock.
+
+The one early run with file nodes (seed 7, by 5.4 s) is C48. A new coordinator had no anchors for the file nodes, and its cold start went on from the only server that had not restarted, whose clock had run fast. Logging those anchors would cure it. That was not built.
+
+The code did not shrink: with the vote and the checks of requests it has about 3,100 lines, where it had 2,500. No file has over 360, and the decision has 127.
+
 
 ## Wrong guesses
 
@@ -82,6 +101,7 @@ FIGURES
 - **The coordinator anchored only clocks that answered its questions.** A server that leapt while only its own calls got through was never served again. A heartbeat now says after which answer it was made, which is a reading with wide bounds.
 - **Earlier pages argued that no rule can meet both a fast clock and two suspended machines**, as the readings are the same. They are, but the suspended machines also fail to answer for just that long. That is rule 2.
 - **A coordinator that hears nobody may make a cold start.** At sixty times its rate, behind a slow link, every answer came after its timeout. It voided the file nodes' anchors and went on alone, and cells were 14 s early. Storage that takes its log is there, so it now waits until it hears another machine.
+- **A new server can wait a heartbeat for its anchor.** `MonthsSimulationTest` has heartbeats 7.5 minutes apart, and its first table timed out. A server now beats sooner until it is anchored.
 - **A poll ends with the last of its calls.** One call that never ended held a write for good. A poll has its own deadline.
 
 ## What is left

@@ -29,6 +29,7 @@ Either the two catch up with the third, or they outvote it. We keep what is righ
 That argument overlooked that suspended machines do not answer. With [anchored clocks](anchored-clocks.md) both tests pass, and no lead is believed on one machine's word while another's clock answers (`RunningTimeTest.norDoesOneAtSixtyTimesItsRate`).
 
 A fast clock is still believed while its machine has the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
+On the file service it takes a new coordinator, which inherits no anchors of file nodes, and the restart of every other server.
 On any storage it is believed for a moment if it [turns fast just as its calls go unanswered](anchored-clocks.md#what-is-left).
 
 **Test.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

@@ -189,8 +189,7 @@ public final class Coordinator implements AutoCloseable {
           environment.start("resign", () -> started.join().close());
         };
     var next =
-        new CoordinatorLeader(
-            term, settings, clocks, known::all, stop, () -> leadership.set(null));
+        new CoordinatorLeader(term, settings, clocks, known::all, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }

@@ -113,7 +113,13 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     var term = new Term(next, outside, outside, storage, settings.timeouts());
     leadership =
-        new CoordinatorLeader(term, settings, new Timekeeping.Host(new ProcessClocks(outside), "c", List::of), List::of, Assertions::fail, () -> {});
+        new CoordinatorLeader(
+            term,
+            settings,
+            new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
+            List::of,
+            Assertions::fail,
+            () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);
     return leadership;

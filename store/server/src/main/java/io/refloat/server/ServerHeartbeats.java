@@ -2,8 +2,8 @@ package io.refloat.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Backoff;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
@@ -42,6 +42,7 @@ final class ServerHeartbeats {
   private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
   private volatile long loadsReportedNanos;
   private volatile long answeredNanos;
+  private volatile boolean isAnchorAwaited;
 
   ServerHeartbeats(
       long incarnation,
@@ -97,6 +98,7 @@ final class ServerHeartbeats {
           .thenAccept(
               reply -> {
                 witnesses.told(sentNanos, reply.getTime());
+                isAnchorAwaited = reply.hasTime() && !request.getClock().hasOffset();
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");
                 }
@@ -104,12 +106,13 @@ final class ServerHeartbeats {
                 answeredNanos = environment.nanos();
               });
       long asleepNanos = environment.nanos();
-      // It gets no shards until it has been told its anchor, and has shown it.
-      Duration pause =
-          request.getClock().hasOffset()
-              ? timeouts.heartbeat()
-              : untilAnchored.after(saturated(beat));
+      Duration pause = untilAnchored.after(saturated(beat));
       environment.sleep(pause);
+      // It gets no shards until it has been told its anchor, and has shown it.
+      if (!isAnchorAwaited && pause.compareTo(timeouts.heartbeat()) < 0) {
+        environment.sleep(timeouts.heartbeat().minus(pause));
+        pause = timeouts.heartbeat();
+      }
       overslept = environment.since(asleepNanos).minus(pause);
     }
   }
