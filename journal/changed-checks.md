@@ -208,3 +208,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. Not yet reviewed |
 | `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. Not yet reviewed |
 | `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. Not yet reviewed |
+| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |
