@@ -34,3 +34,14 @@ A silent file node or catalog member blocks finalizing, and a dead server does n
 A request's unknown fields are refused wherever they could change its meaning. The other way, a version for each new option that the client checks, fails silently when somebody forgets it.
 
 **Left open.** Every cluster begins at 5, so no build can drop that version until founding records a later one. Gateways are not surveyed.
+
+## Trials with real builds
+
+**`eca08f7b`.** The new client refused its cluster as too old. After a stop and a start with the new build, its `put` and `scan` worked. Its `cluster up` then refused the data, and the checksum of all disks was unchanged.
+Old and new *nodes* were not run side by side, and nothing of this was tried with the old build on HDFS.
+
+**Two builds that differ in a format.** The second was this one with version 6 added, and with a new format number in every edit once the gate allowed it, which the first cannot read.
+One run of `drill rolling-restart --new-build` had 1,100,416 acknowledged writes, no failed request, no violation, and 71 shards recovered from two lost racks. Finalizing took 4.9 s, and the old build was refused afterwards.
+Its 13 nodes shared four cores with two other clusters and a build, so its waits (16.6 s at the longest) and its nine minutes say nothing about speed.
+
+The same drill as a test passed JUnit's limit of five minutes on those cores before it was two thirds done, so it is not in CI. `UpgradeTest`, `StorageUpgradeTest` and `VersionGuardTest` cover its parts.

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -22,11 +23,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
     }
     Files.createDirectories(data);
     Files.createDirectories(folder.logs());
-    List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
-    command.add(1, ProcessTable.mark(folder) + node.name());
-    command.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
-    command.addAll(site.jvmOptions(node));
-    command.add(Jvm.MAIN_CLASS);
+    List<String> command = refloatCommand(node);
     command.addAll(arguments(node));
     command.addAll(0, site.priority());
     ProcessBuilder builder = session.apply(command);
@@ -38,6 +35,28 @@ record NodeLauncher(ClusterFolder folder, Site site) {
             .start();
     process.getOutputStream().close();
     return new OsProcess(process.toHandle());
+  }
+
+  /** The words that stand for {@code refloat}, with the node's options for the JVM. */
+  private List<String> refloatCommand(Node node) throws IOException {
+    String mark = ProcessTable.mark(folder) + node.name();
+    var options = new ArrayList<String>();
+    options.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
+    options.addAll(site.jvmOptions(node));
+    Optional<Path> launcher = site.launcher(node);
+    if (launcher.isPresent()) {
+      options.addFirst(mark);
+      if (options.stream().anyMatch(option -> option.contains(" "))) {
+        throw new IOException("another build needs a folder with no space in its path");
+      }
+      String variable = "REFLOAT_JAVA_OPTS=" + String.join(" ", options);
+      return new ArrayList<>(List.of("env", variable, launcher.get().toString()));
+    }
+    List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
+    command.add(1, mark);
+    command.addAll(options);
+    command.add(Jvm.MAIN_CLASS);
+    return command;
   }
 
   /** Throws if the node would refuse its options. It may be running meanwhile. */

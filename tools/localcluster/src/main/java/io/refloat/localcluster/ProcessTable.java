@@ -30,7 +30,8 @@ final class ProcessTable {
 
   /** The running and paused nodes of the cluster in {@code folder}, by name. */
   static Map<String, OsProcess> scan(ClusterFolder folder) {
-    Pattern marked = Pattern.compile("/java " + Pattern.quote(mark(folder)) + "([\\w.-]+) ");
+    Pattern marked =
+        Pattern.compile("/java (?:.* )?" + Pattern.quote(mark(folder)) + "([\\w.-]+) ");
     var found = new LinkedHashMap<String, OsProcess>();
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       Matcher node = marked.matcher(commandLine(process));

@@ -2,6 +2,7 @@ package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,11 @@ sealed interface Site {
 
   /** The variables that a node gets on top of this process's own. */
   Map<String, String> environment();
+
+  /** The {@code refloat} command of the build that runs the node, unless that is this process's. */
+  default Optional<Path> launcher(Node node) {
+    return Optional.empty();
+  }
 
   /** The whole cluster is on this machine. */
   record Local(Layout layout, Tuning tuning) implements Site {
@@ -69,6 +75,11 @@ sealed interface Site {
     @Override
     public Map<String, String> environment() {
       return tuning.environment();
+    }
+
+    @Override
+    public Optional<Path> launcher(Node node) {
+      return tuning.launcherOf(node);
     }
   }
 

@@ -16,19 +16,23 @@ import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.Recovery;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Follows docs/operations.md through a restart of every node, one at a time, under load. No request
  * may fail. It ends when the balancer has given the last server its share again.
+ *
+ * @param newBuild the {@code refloat} command of a build, for a {@link RollingUpgrade} instead
  */
-public record RollingRestartDrill(Shape shape) implements Drill {
-  private static final Duration CALM = Duration.ofSeconds(5);
+public record RollingRestartDrill(Shape shape, Optional<Path> newBuild) implements Drill {
+  static final Duration CALM = Duration.ofSeconds(5);
 
   /** What clients saw of the requests that were due in one part of the drill. */
   public record Part(
@@ -40,7 +44,12 @@ public record RollingRestartDrill(Shape shape) implements Drill {
    * @param shardsRecovered as a dead server's are, of which a drain should leave none
    */
   public record Figures(
-      int nodesRestarted, long failedRequests, int shardsRecovered, List<Part> parts) {}
+      int nodesRestarted,
+      long failedRequests,
+      int shardsRecovered,
+      int versionBefore,
+      int versionAfter,
+      List<Part> parts) {}
 
   @Override
   public Findings run(DrillRun run) throws Exception {
@@ -48,7 +57,13 @@ public record RollingRestartDrill(Shape shape) implements Drill {
     try (var stage = new Stage(run, cluster, shape.load(run.seed()).withWritesPerRead(3))) {
       stage.load().startTraffic();
       run.pass(CALM, "warming up");
-      Map<String, Window> windows = restartAll(run, stage);
+      int versionBefore = stage.admin().upgradeStatus().getTargetVersion();
+      stage.admin().finalizeUpgrade();
+      Map<String, Window> windows =
+          newBuild.isPresent()
+              ? new RollingUpgrade(run, stage, newBuild.get()).perform()
+              : restartAll(run, stage);
+      int versionAfter = stage.admin().upgradeStatus().getActiveVersion();
       int recovered =
           stage.admin().status().getRecoveriesList().stream().mapToInt(Recovery::getShards).sum();
       LoadReport report = stage.verify();
@@ -60,7 +75,13 @@ public record RollingRestartDrill(Shape shape) implements Drill {
       windows.forEach((name, window) -> parts.add(partOf(report, name, window)));
       return new Findings(
           report.acknowledgedWrites(),
-          new Figures(cluster.layout().nodes().size(), failed, recovered, parts));
+          new Figures(
+              cluster.layout().nodes().size(),
+              failed,
+              recovered,
+              versionBefore,
+              versionAfter,
+              parts));
     }
   }
 
