@@ -14,7 +14,7 @@
 | a step of the time | The coordinator logged one of 259,220 s. Cells with a limit of an hour are three days apart, and all show |
 | raised limits on versions and on age, and expired cells | Every value says whether it must show, and the writer checks the old build's own answer against that |
 
-It has no time marks, which servers write only while no coordinator records the time, and nothing of HDFS.
+It has no time marks, which servers write only while no coordinator records the time, and nothing of HDFS. Version 5's fixture has a mark, but nothing under `flushes/`.
 
 **Addresses.** The catalog's Raft log names its members by address, so a local cluster's folder works only on its own ports.
 
