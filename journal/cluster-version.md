@@ -45,3 +45,5 @@ One run of `drill rolling-restart --new-build` had 1,100,416 acknowledged writes
 Its 13 nodes shared four cores with two other clusters and a build, so its waits (16.6 s at the longest) and its nine minutes say nothing about speed.
 
 The same drill as a test passed JUnit's limit of five minutes on those cores before it was two thirds done, so it is not in CI. `UpgradeTest`, `StorageUpgradeTest` and `VersionGuardTest` cover its parts.
+
+**`0c425d1a`.** `scripts/Export.java` and its script moved 1,792 cells, with three versions, keys of every byte and values of up to 1 MB. Families, limits, shard boundaries, timestamps and values all matched after the script had been run twice.

@@ -62,7 +62,9 @@ class StorageUpgradeTest {
       storage.activate(activated.newest());
       own.version().learn(activated.newest());
       for (Path folder : List.of(ofMember, ofFileNode)) {
-        await().atMost(LocalCatalog.PATIENCE).until(() -> FolderFormat.isRecorded(folder, own.version()));
+        await()
+            .atMost(LocalCatalog.PATIENCE)
+            .until(() -> FolderFormat.isRecorded(folder, own.version()));
       }
     }
   }
