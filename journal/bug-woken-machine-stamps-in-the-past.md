@@ -35,4 +35,5 @@ With [anchored clocks](anchored-clocks.md) the file nodes' monotonic clocks coun
 It stays on HDFS, and if every anchored file node has restarted meanwhile.
 
 Those two seeds pass now, but that proves little: the run draws its faults from the same randomness as the nodes, so new code gets other faults. `AnchoredClocksTest.oneOfTwoMachinesWakesToTrueTimestampsThoughTheOtherLostPowerMeanwhile` stages those of 4100053, with file nodes.
-On storage without clocks a fresh seed can still fail in that way.
+Fresh seeds still fail in just that way where no third machine has a clock: 2 of 200 did, each run on three kinds of storage (7821022 and 7821038). The old code was not run on those 200.
+To follow the wall clocks at once after every cold start should pass them, but would let a short jump of all clocks put timestamps ahead.
