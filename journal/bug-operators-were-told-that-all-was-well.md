@@ -28,6 +28,8 @@ A new coordinator knows nothing for its first second, and with all servers froze
 of the last week. It costs one small record for each death, two or so for each silence, and one an hour for each coordinator. We did not record the whole chart, which would add records
 all through a recovery. The coordinator calls a failure's start known only if it saw that server alive after it last took over or woke. Otherwise the page says that it may have been earlier.
 
+We first kept the last 1,000 detections in a list of their own. `MonthsSimulationTest` saw it grow, and it outlived the recoveries that it described. Each is now two fields of its recovery.
+
 Warning of "no standby" alone needs no record, and the console does that too; `status` already lists each coordinator that it is given. But with three coordinators it would still say that every node is up. No command forgets a retired coordinator: it is missed for a week,
 unless another takes its name or address.
 

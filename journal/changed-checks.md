@@ -182,7 +182,6 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | Not yet reviewed. Nothing was removed |
 | `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | Not yet reviewed. A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
 | `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | Not yet reviewed. No name has a colon, so the same operations match. No assertion changed |
-| `MonthsSimulation`'s count of objects (W2) | Passed over the records of recoveries, whose bound takes longer than a run to reach | Also over the new record of each one's detection | Not yet reviewed. `ClusterHistoryTest` checks that bound instead |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |

@@ -1,11 +1,9 @@
 package io.refloat.coordinator.api;
 
-import com.google.common.collect.Maps;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.RecoverServer;
-import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
@@ -61,17 +59,12 @@ public final class InspectionService {
         overview.addSuspectServers(server.name());
       }
     }
-    var detections =
-        Maps.uniqueIndex(state.history().detections(), ClusterHistory.Detection::server);
     for (RecoveryState recovery : state.servers().recoveries()) {
-      var progress =
-          overview
-              .addProgressBuilder()
-              .setShardsMissing(RecoverServer.shardsMissing(state, recovery));
-      ClusterHistory.Detection detection = detections.get(recovery.incarnation());
-      if (detection != null) {
-        progress.setDetectionMicros(detection.micros()).setStartKnown(detection.startKnown());
-      }
+      overview
+          .addProgressBuilder()
+          .setShardsMissing(RecoverServer.shardsMissing(state, recovery))
+          .setDetectionMicros(recovery.times().symptomMicros())
+          .setStartKnown(recovery.times().startKnown());
     }
     outages.addTo(overview, state);
     return overview;

@@ -20,6 +20,7 @@ import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.protocol.Address;
@@ -65,7 +66,7 @@ final class ClusterImageFormat {
         .version(image.version())
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
-        .bytes(HistoryCodec.encode(image.history()))
+        .bytes(HistoryCodec.encode(image.history().withDetectionsOf(image.recoveries())))
         .list(image.tables(), ClusterImageFormat::writeTable)
         .list(image.shardsByKey(), ClusterImageFormat::writeShard)
         .list(
@@ -84,13 +85,21 @@ final class ClusterImageFormat {
       throw StateDecoder.unknown("snapshot format", version);
     }
 
+    var counters = new IdCounters(in.number(), in.number(), in.number(), in.number());
+    TimeRecord time = in.time();
+    VersionRecord clusterVersion =
+        version > WITHOUT_GRANULARITY ? in.version() : VersionRecord.NONE;
+    List<ServerState> servers = in.list(ClusterImageFormat::readServer);
+    List<RecoveryState> recoveries = in.list(ClusterImageFormat::readRecovery);
+    ClusterHistory history =
+        version > WITHOUT_GRANULARITY ? HistoryCodec.decode(in.bytes()) : ClusterHistory.NONE;
     return new ClusterImage(
-        new IdCounters(in.number(), in.number(), in.number(), in.number()),
-        in.time(),
-        version > WITHOUT_GRANULARITY ? in.version() : VersionRecord.NONE,
-        in.list(ClusterImageFormat::readServer),
-        in.list(ClusterImageFormat::readRecovery),
-        version > WITHOUT_GRANULARITY ? HistoryCodec.decode(in.bytes()) : ClusterHistory.NONE,
+        counters,
+        time,
+        clusterVersion,
+        servers,
+        recoveries.stream().map(history::addDetectionTo).toList(),
+        new ClusterHistory(List.of(), history.silences(), history.coordinators()),
         in.list(_ -> readTable(in, version)),
         in.list(_ -> readShard(in, version)),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()
@@ -177,7 +186,7 @@ final class ClusterImageFormat {
         in.list(StateDecoder::shardId),
         in.number(),
         in.choice(RECOVERY_STAGES),
-        new RecoveryState.Times(in.number(), in.number(), in.number()));
+        new RecoveryState.Times(in.number(), in.number(), in.number(), 0, false));
   }
 
   private static void writeTable(StateEncoder out, TableState.Head table) {

@@ -14,9 +14,6 @@ public record ClusterHistory(
     List<Detection> detections, List<Silence> silences, List<SeenCoordinator> coordinators) {
   public static final ClusterHistory NONE = new ClusterHistory(List.of(), List.of(), List.of());
 
-  /** More than the recoveries that the state remembers, unless very many are running. */
-  private static final int DETECTIONS_KEPT = 1_000;
-
   private static final int SILENCES_KEPT = 100;
   private static final int COORDINATORS_KEPT = 16;
 
@@ -56,14 +53,35 @@ public record ClusterHistory(
     return new ClusterHistory(List.of(), List.of(), List.of(coordinator));
   }
 
+  /** As a snapshot stores it. A detection of which nothing is known is left out. */
+  public ClusterHistory withDetectionsOf(List<RecoveryState> recoveries) {
+    List<Detection> known =
+        recoveries.stream()
+            .map(RecoveryState::detection)
+            .filter(it -> it.micros != 0 || it.startKnown)
+            .toList();
+    return new ClusterHistory(known, silences, coordinators);
+  }
+
+  public RecoveryState addDetectionTo(RecoveryState recovery) {
+    return detections.stream()
+        .filter(it -> it.server.equals(recovery.incarnation()))
+        .findAny()
+        .map(recovery::with)
+        .orElse(recovery);
+  }
+
   public Optional<Silence> ongoingSilence() {
     return silences.reversed().stream().findFirst().filter(it -> it.endMicros == 0);
   }
 
-  /** Each entry of {@code news} replaces any of the same server, start or name. */
+  /**
+   * Each entry of {@code news} replaces any of the same start or name. Detections are not kept
+   * here, but each in its {@link RecoveryState}, and so for just as long as that.
+   */
   ClusterHistory with(ClusterHistory news) {
     return new ClusterHistory(
-        merge(detections, news.detections, Detection::server, DETECTIONS_KEPT),
+        List.of(),
         merge(silences, news.silences, Silence::startMicros, SILENCES_KEPT),
         merge(coordinators, news.coordinators, SeenCoordinator::name, COORDINATORS_KEPT));
   }

@@ -95,7 +95,7 @@ public final class ClusterState {
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
-      case ClusterChange.HistoryRecorded(var news) -> history = history.with(news);
+      case ClusterChange.HistoryRecorded(var news) -> record(news);
       case ClusterChange.VersionRecorded recorded -> {
         version = recorded.version();
         touched(VersionRecord.KEY);
@@ -134,6 +134,13 @@ public final class ClusterState {
 
   public TimeRecord time() {
     return time;
+  }
+
+  private void record(ClusterHistory news) {
+    history = history.with(news);
+    for (ClusterHistory.Detection detection : news.detections()) {
+      servers.recoveryOf(detection.server()).ifPresent(it -> servers.put(it.with(detection)));
+    }
   }
 
   public ClusterHistory history() {

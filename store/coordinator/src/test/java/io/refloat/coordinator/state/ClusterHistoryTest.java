@@ -2,7 +2,6 @@ package io.refloat.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.coordinator.state.ClusterHistory.Detection;
 import io.refloat.coordinator.state.ClusterHistory.SeenCoordinator;
 import io.refloat.coordinator.state.ClusterHistory.Silence;
 import java.time.Duration;
@@ -15,12 +14,10 @@ class ClusterHistoryTest {
     for (int i = 1; i <= 1_500; i++) {
       history =
           history
-              .with(ClusterHistory.of(new Detection(new IncarnationId(i), i, true)))
               .with(ClusterHistory.of(new Silence(i, i + 1, 1)))
               .with(ClusterHistory.of(new SeenCoordinator("c" + i, "r", "a:1", Duration.ZERO)));
     }
 
-    assertThat(history.detections()).hasSize(1_000).allMatch(it -> it.micros() > 500);
     assertThat(history.silences()).hasSize(100).allMatch(it -> it.startMicros() > 1_400);
     assertThat(history.coordinators()).hasSize(16);
   }

@@ -53,13 +53,11 @@ public final class MonthsSimulation implements Drill {
   private static final String INSTANCES = "instances of ";
 
   /**
-   * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries, its last
-   * 1,000 detections and its chart of shards offline, which reach their limits only after more days
-   * than most runs have.
+   * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
+   * chart of shards offline, which reach their limits only after more days than most runs have.
    */
   private static final Pattern NOT_COUNTED =
-      Pattern.compile(
-          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point|ClusterHistory.Detection)");
+      Pattern.compile("\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a
