@@ -20,7 +20,7 @@ class LauncherTest {
     String script =
         """
         set -euo pipefail
-        root=..
+        root=../..
         source $root/scripts/launch.sh
         unset ${!LC_@} LANG
         export $1
