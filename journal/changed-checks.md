@@ -179,32 +179,32 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `PutInPlaceTest`'s known bug G12 | The append outlives the second put | `GranularityTestCase`: the second put replaces it, and shows once | Weaker: [that is Bigtable's rule](bug-retried-put-replaces-a-later-append.md) |
 | `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bug-abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
 | `AbandonedAttemptTest`'s two batches | Puts at timestamp 0 | Later puts take the server's time | As strict. The entries would otherwise be joined, and the tests pass for nothing |
-| `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | Not yet reviewed. Nothing was removed |
-| `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | Not yet reviewed. A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
-| `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | Not yet reviewed. No name has a colon, so the same operations match. No assertion changed |
+| `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | [The verdict](promise-check-after-the-losses.md#changed-checks). Nothing was removed |
+| `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | [The verdict](promise-check-after-the-losses.md#changed-checks). A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
+| `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | [The verdict](promise-check-after-the-losses.md#changed-checks). No name has a colon, so the same operations match. No assertion changed |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
-| `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | Not yet reviewed |
-| `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | Not yet reviewed |
+| `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | `RunningTimeTest` (C95, C50, C92, and C4's cell that comes back) | Known bugs | Must pass, with the same bodies | Stricter |
 | `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](horizons.md) | Stricter |
 | The shard's fixture `HostedShard`, and `ModelTest` | Every edit waited for the test's sync | A horizon with no edit ahead of it is durable at once. One more run, in which the clock steps back | As strict. The old runs have the same seeds and assertions |
 | The planted bug `expiry-by-wall-clock` | Patched the filter of every rewrite | Patches the agreed time | The change: only a compaction's horizon lets cells be dropped now. The same check catches it |
-| The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | Not yet reviewed |
+| The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | `BeyondTheModelTest` (K34) | A known bug: two old disks, straight after the write, must be refused | `OldDisksTest`: refused a second after the write, in more cases, and with the catalog restarted too. With no delay it pins the shorter log | [No design passes the old one](bug-two-old-disks-look-like-a-shorter-log.md#what-is-left) |
 | `BeyondTheModelTest` (K38) | A known bug: a file must be read from the rack that was silent while it was written | `TwoRacksTest`: the read and the fence fail, and both are listed as lost | [No design passes the old one](bug-two-racks-acknowledge-from-one.md) |
 | `HdfsSpaceTest.aUserWhoIsToldOnlyTheSumFindsOutInTimeToo` (E19) | A known bug | `StartupCheckTest`: such a user is refused | [Such a user no longer runs](bug-hdfs-tells-other-users-only-a-sum.md) |
 | `TestLog.crash`, in the tests of HDFS | Left the segment open | Also erases the new record of its length | As strict. The record would have hidden the faults that those tests are for |
 | `FileServiceRunTest`'s seed for F60 | A known bug | Must pass, with the same limit | The seed has another schedule. [The bug is still open](bug-append-waits-over-a-second-on-three-racks.md) |
 | `SecureClusterTest`, `StoreCommandsTest`, `ConsoleInBrowserTest` | The default catalog, which had five members | Ask for five | The same cluster as before |
-| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | Not yet reviewed. The old set-up demanded S20 itself. The same limits and assertions |
-| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | Not yet reviewed. The old fault was no link's, as its page said. The same assertion and limit |
-| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | Not yet reviewed |
-| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | Not yet reviewed |
-| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | Not yet reviewed |
-| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](anchored-clocks.md#what-is-left). Not yet reviewed |
-| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. Not yet reviewed |
-| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. Not yet reviewed |
-| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. Not yet reviewed |
-| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |
+| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | [The verdict](promise-check-after-the-losses.md#changed-checks). The old set-up demanded S20 itself. The same limits and assertions |
+| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | [The verdict](promise-check-after-the-losses.md#changed-checks). The old fault was no link's, as its page said. The same assertion and limit |
+| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](anchored-clocks.md#what-is-left). [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. [The verdict](promise-check-after-the-losses.md#changed-checks) |
