@@ -194,18 +194,12 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C62 | [With servers on two machines and the coordinator on a third, a fast clock is believed](bug-third-machine-did-not-outvote-a-fast-clock.md) | fixed |
 | C63 | [Frequent takeovers put off a step of the cluster's time](bug-takeovers-put-off-a-step.md) | fixed |
 | C70 | [Most servers are evicted for a trouble that they share](bug-most-servers-are-evicted-for-one-pause.md) | open |
-| C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | open |
 | C73 | [A server whose link lost only large packets kept its shards](bug-link-that-loses-large-packets.md) | fixed |
-| C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | open |
 | C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | fixed |
-| C73 | [A server whose link loses only large packets keeps its shards](bug-link-that-loses-large-packets.md) | open |
 | C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | fixed |
 | C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | fixed |
 | C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | fixed |
-| E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
-| C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | open |
-| C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | open |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | fixed |
 | E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](bug-hdfs-cut-links-undo-each-other.md) | open |
@@ -229,9 +223,6 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | fixed, but for the last second |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | in the fault model |
-| K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
-| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
-| K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
 | S20 | [Writes stopped when there had been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | fixed |
@@ -349,7 +340,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G22 | [A gateway's scan went on after its caller had left, and failed if a family was dropped](bug-gateway-scan-outlived-its-caller.md) | fixed |
 | G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | fixed |
 | G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | fixed |
-| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | fixed |
+| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | in part; the rest is Bigtable's rule |
 | G23 | [A gateway's scan for a rare column does not say how far it has come](bug-gateway-scan-shows-no-progress.md) | fixed |
 | G24 | [Through a gateway, a very large batch for one row never ends](bug-large-batch-for-one-row-never-ends.md) | fixed |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |

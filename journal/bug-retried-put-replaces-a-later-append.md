@@ -1,6 +1,6 @@
 # Through a gateway, a put that is sent again can replace a later append or increment
 
-Id: G12. Status: fixed.
+Id: G12. Status: the put no longer shows twice. It still replaces the append, which is Bigtable's rule.
 
 Found by: a tester, with real processes, who attacked the fix for [G4](bug-put-at-a-shown-timestamp-vanished.md).
 

@@ -186,6 +186,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
 | `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
 | `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `drill rack-loss` before its fault | Warmed nothing that the recovery uses. The catalog's leader could be in the lost rack | Rehearses its probe on the survivors too, and moves that leader out unless `--with-leaders` is given | Weaker, as [the independent check](promise-check-after-the-losses.md) found: both can shorten the blackout |
 | `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | `RunningTimeTest` (C95, C50, C92, and C4's cell that comes back) | Known bugs | Must pass, with the same bodies | Stricter |
 | `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](horizons.md) | Stricter |
