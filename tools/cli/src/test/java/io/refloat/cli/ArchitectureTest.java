@@ -141,6 +141,21 @@ class ArchitectureTest {
   }
 
   @Test
+  void noTwoClassesOfTheProductShareAName() {
+    var forTesting = resideInAnyPackage("io.refloat.drill..", "io.refloat.simulation..");
+    // Protobuf's classes have the names of their messages, and lie in packages under this one.
+    var generated =
+        resideInAPackage("io.refloat.protocol.*")
+            .and(DescribedPredicate.not(resideInAnyPackage("..paths", "..security")));
+    assertThat(
+            PRODUCT.stream()
+                .filter(it -> it.isTopLevelClass() && !forTesting.or(generated).test(it))
+                .map(it -> it.getSimpleName())
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void packagesAreNamedForTheirSubject() {
     noClasses()
         .should()

@@ -92,7 +92,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
                   candidacy.heard(to, message.getNonce());
                   return message;
                 });
-    return RequestVoteReplyProto.parseFrom(Peers.await(reply).getContent().toByteArray());
+    return RequestVoteReplyProto.parseFrom(RaftPeers.await(reply).getContent().toByteArray());
   }
 
   @Override

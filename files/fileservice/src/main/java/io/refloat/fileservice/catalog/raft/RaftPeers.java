@@ -35,7 +35,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** One member's calls to the others. */
-final class Peers {
+final class RaftPeers {
   private static final Duration AFTER_A_SYNC = Duration.ofSeconds(5);
   private static final Duration DESCRIBE = Duration.ofSeconds(2);
 
