@@ -36,7 +36,7 @@ public final class TimeChecks {
   }
 
   /** How far a client's wall clock was ahead of the cluster's time, when witnesses were asked. */
-  private record ClientClock(long client, long leadMicros, boolean wasConfirmed) {}
+  private record ClientClock(long client, long leadMicros, boolean wasConfirmed, long notedAt) {}
 
   private final ServerClock clock;
   private final Witnesses witnesses;
@@ -44,6 +44,7 @@ public final class TimeChecks {
   private final ClockLimits limits;
   private final AtomicReferenceArray<@Nullable ClientClock> clients =
       new AtomicReferenceArray<>(CLIENTS_REMEMBERED);
+  private volatile long sweptAt;
 
   /**
    * Knows no client's clock at first.
@@ -55,6 +56,7 @@ public final class TimeChecks {
     this.witnesses = witnesses;
     this.machine = machine;
     limits = ClockLimits.of(timeouts);
+    sweptAt = clock.anchored().now().monotonic();
   }
 
   public Check ofRead(boolean limitsAge) {
@@ -101,7 +103,11 @@ public final class TimeChecks {
             .thenApply(
                 isConfirmed -> {
                   long found = lead - timeLostSince(arrived);
-                  clients.set(slot, new ClientClock(request.getClientId(), found, isConfirmed));
+                  forgetOldClients(arrived.monotonic());
+                  clients.set(
+                      slot,
+                      new ClientClock(
+                          request.getClientId(), found, isConfirmed, arrived.monotonic()));
                   return isConfirmed;
                 }));
   }
@@ -109,6 +115,20 @@ public final class TimeChecks {
   /** Whether tables with no limit on age may be written. */
   public boolean mayStamp() {
     return clock.mayStamp(clock.anchored().now());
+  }
+
+  /** One that is still there waits for witnesses once more. */
+  private void forgetOldClients(long now) {
+    if (now - sweptAt < limits.settling()) {
+      return;
+    }
+    sweptAt = now;
+    for (int slot = 0; slot < CLIENTS_REMEMBERED; slot++) {
+      ClientClock client = clients.get(slot);
+      if (client != null && now - client.notedAt() > limits.settling()) {
+        clients.compareAndSet(slot, client, null);
+      }
+    }
   }
 
   private boolean isFromAnotherMachine(WriteRequest request) {
