@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Copies the snapshot and log of a member that may be running. The caller verifies the result: a
  * log that was purged meanwhile leaves a gap, and one that was being appended to, a torn tail.
  */
-record FolderCopy(Peers peers, Address source, RaftFolder into, BooleanSupplier cancelled) {
+record FolderCopy(RaftPeers peers, Address source, RaftFolder into, BooleanSupplier cancelled) {
   private static final int CHUNK_BYTES = 4 << 20;
   private static final int TRIES_FOR_THE_LOG = 5;
 

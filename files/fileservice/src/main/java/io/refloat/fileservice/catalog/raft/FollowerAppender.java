@@ -43,7 +43,7 @@ final class FollowerAppender extends LogAppenderBase {
   /** A member that is down is called about as often as one that is up. */
   private static final Backoff UNREACHABLE = new Backoff(RETRY_AFTER, ElectionTimeout.SHORTEST);
 
-  private final Peers peers;
+  private final RaftPeers peers;
   private final Consumer<Exception> onLogFailure;
   private final Address follower;
   private final Signal work;
@@ -55,7 +55,7 @@ final class FollowerAppender extends LogAppenderBase {
       RaftServer.Division server,
       LeaderState leader,
       FollowerInfo follower,
-      Peers peers,
+      RaftPeers peers,
       Consumer<Exception> onLogFailure) {
     super(server, leader, follower);
     this.peers = peers;

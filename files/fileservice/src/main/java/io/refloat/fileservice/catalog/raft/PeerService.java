@@ -23,7 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** Answers the other members. */
-record PeerService(RaftMember member, Peers peers, MemberDisk disk) {
+record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
   void addTo(Routes routes) {
     routes.add(
         CatalogPeerGrpc.getTermMethod(),

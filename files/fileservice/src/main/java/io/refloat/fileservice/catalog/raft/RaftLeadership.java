@@ -30,13 +30,13 @@ final class RaftLeadership implements CatalogLeadership {
   private final RaftServer.Division division;
   private final long term;
   private final CatalogState state;
-  private final Peers peers;
+  private final RaftPeers peers;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final CoalescedCalls confirmations = new CoalescedCalls(this::poll);
   private volatile Set<Address> lastMajority = Set.of();
 
-  RaftLeadership(RaftServer.Division division, long term, CatalogState state, Peers peers) {
+  RaftLeadership(RaftServer.Division division, long term, CatalogState state, RaftPeers peers) {
     this.division = division;
     this.term = term;
     this.state = state;

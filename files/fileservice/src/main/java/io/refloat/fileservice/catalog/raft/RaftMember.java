@@ -41,7 +41,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
   private final int snapshotEvery;
   private final Network network;
   private final Environment environment;
-  private final Peers peers;
+  private final RaftPeers peers;
   private final Rejoin rejoin;
   private final Signal news;
 
@@ -74,7 +74,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
     this.network = network;
     this.environment = environment;
     this.rosterOnDisk = disk.standing().roster();
-    this.peers = new Peers(self, seeds, this::roster, network, environment);
+    this.peers = new RaftPeers(self, seeds, this::roster, network, environment);
     this.rejoin = new Rejoin(disk, peers, () -> closed);
     this.news = new Signal(environment);
     network.bindTo(disk.clusterId());

@@ -48,7 +48,7 @@ final class RaftPeers {
   private final OwnPauses ownPauses;
   private final LeaderReachability callBacks;
 
-  Peers(
+  RaftPeers(
       Address self,
       List<Address> seeds,
       Supplier<VoterSet> roster,

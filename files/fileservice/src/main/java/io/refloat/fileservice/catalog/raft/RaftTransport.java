@@ -34,11 +34,11 @@ import org.apache.ratis.server.leader.LogAppender;
 final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER = "refloat.transport";
 
-  private final Peers peers;
+  private final RaftPeers peers;
   private final Consumer<Exception> onLogFailure;
   private final Candidacy candidacy = new Candidacy();
 
-  RaftTransport(Peers peers, Consumer<Exception> onLogFailure) {
+  RaftTransport(RaftPeers peers, Consumer<Exception> onLogFailure) {
     this.peers = peers;
     this.onLogFailure = onLogFailure;
   }

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class RatisInstance implements AutoCloseable {
   private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofSeconds(5);
 
-  private final Peers peers;
+  private final RaftPeers peers;
   private final MemberDisk disk;
   private final RaftFolder folder;
   private final RaftLogDirectorySync logNames;
@@ -64,7 +64,7 @@ final class RatisInstance implements AutoCloseable {
   private record ParsedRoster(RaftConfiguration from, VoterSet roster) {}
 
   RatisInstance(
-      Peers peers,
+      RaftPeers peers,
       MemberDisk disk,
       CatalogStateMachine machine,
       int snapshotEvery,

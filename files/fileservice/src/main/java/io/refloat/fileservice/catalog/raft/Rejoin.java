@@ -33,7 +33,7 @@ final class Rejoin {
   private static final long TERM_MARGIN = 1000;
 
   private final MemberDisk disk;
-  private final Peers peers;
+  private final RaftPeers peers;
   private final BooleanSupplier cancelled;
 
   /** Kept from one attempt to the next, so that a member that cannot join forces one election. */
@@ -47,7 +47,7 @@ final class Rejoin {
   /** Null until this process has run Ratis. */
   private @Nullable VoteHighWatermark promised;
 
-  Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
+  Rejoin(MemberDisk disk, RaftPeers peers, BooleanSupplier cancelled) {
     this.disk = disk;
     this.peers = peers;
     this.cancelled = cancelled;

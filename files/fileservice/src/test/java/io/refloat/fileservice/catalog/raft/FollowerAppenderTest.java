@@ -83,7 +83,7 @@ class FollowerAppenderTest {
   }
 
   private void holdingALeadersLock(Runnable check) throws IOException {
-    var peers = new Peers(LEADER, MEMBERS, () -> VoterSet.of(MEMBERS), follower, environment);
+    var peers = new RaftPeers(LEADER, MEMBERS, () -> VoterSet.of(MEMBERS), follower, environment);
     try (var disk = new MemberDisk(root, MEMBERS, new VersionGate(VersionRange.OF_THIS_BUILD))) {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), 0);

@@ -29,7 +29,7 @@ class RatisInstanceTest {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), 0);
       var peers =
-          new Peers(SELF, MEMBERS, () -> VoterSet.of(MEMBERS), network, Environment.system());
+          new RaftPeers(SELF, MEMBERS, () -> VoterSet.of(MEMBERS), network, Environment.system());
       var failure = new RunFailure();
       var machine =
           new CatalogStateMachine(disk, SNAPSHOT_EVERY, Environment.system(), () -> {}, failure);
