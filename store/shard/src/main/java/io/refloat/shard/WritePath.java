@@ -13,7 +13,9 @@ import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.memtable.SkipListMemtable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +50,8 @@ final class WritePath {
   private static final int SPINS = 2_000;
 
   private final ShardHost host;
-  private final OpenSpec opening;
+  private final Epoch epoch;
+  private final KeyRange range;
   private final ReadPath contents;
   private final InFlightEdits inFlight;
   private final ReadSet.Reader reader;
@@ -72,13 +75,14 @@ final class WritePath {
       InFlightEdits inFlight,
       WriteHistory history) {
     this.host = host;
-    this.opening = opening;
+    this.epoch = opening.epoch();
+    this.range = opening.range();
     this.contents = contents;
     this.inFlight = inFlight;
     this.reader = new ReadSet.Reader(contents, this::lastCounter);
     this.history = history;
     this.retryMemoryBytes = history.heapBytes();
-    history.clipHorizons(opening.range(), host.schema());
+    history.clipHorizons(range, host.schema());
     this.horizons = new HorizonKeeper(host, opening, history.horizons(), lock, new HorizonEdits());
   }
 
@@ -213,7 +217,7 @@ final class WritePath {
         > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.dedupHorizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
-    if (!opening.range().contains(change.row())) {
+    if (!range.contains(change.row())) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
   }
@@ -243,7 +247,7 @@ final class WritePath {
   }
 
   private Sequence nextSequence() {
-    return new Sequence(opening.epoch().value(), lastCounter + 1);
+    return new Sequence(epoch.value(), lastCounter + 1);
   }
 
   private void append(byte[] bytes, HistoryEntry entry) {
@@ -267,7 +271,7 @@ final class WritePath {
       if (lastCounter > frozenThrough) {
         SkipListMemtable table = contents.current().live();
         var frozen = new ImmutableMemtables.Frozen(table, frozenThrough, lastCounter, lastEdit);
-        var fresh = new SkipListMemtable(opening.epoch());
+        var fresh = new SkipListMemtable(epoch);
         contents.replace(sources -> sources.withFrozen(frozen, fresh));
         frozenThrough = lastCounter;
       }
@@ -292,7 +296,7 @@ final class WritePath {
   PendingCheckpoint checkpoint() {
     lock.lock();
     try {
-      var asOf = new Sequence(opening.epoch().value(), lastCounter);
+      var asOf = new Sequence(epoch.value(), lastCounter);
       history.forgetOld(host.now().micros());
       WriteHistorySnapshot checkpoint = history.checkpoint(asOf);
       retryMemoryBytes = history.heapBytes();

@@ -35,7 +35,6 @@ public final class HostedShard {
     GONE
   }
 
-  private final ShardAssignment assignment;
   private final Supplier<Schema> schema;
   private final HostingContext host;
   private final FlushTracker ledger;
@@ -46,6 +45,7 @@ public final class HostedShard {
   private volatile boolean fullCompactionWanted;
 
   // Changed only while synchronized.
+  private volatile ShardAssignment assignment;
   private volatile Phase phase = Phase.OPENING;
   private volatile @Nullable Shard loaded;
   private volatile @Nullable KeySample keySample;
@@ -216,6 +216,7 @@ public final class HostedShard {
   synchronized void load(Shard shard) {
     if (phase == Phase.OPENING) {
       loaded = shard;
+      assignment = assignment.withoutSources();
     }
   }
 

@@ -20,4 +20,19 @@ record ShardAssignment(
     List<UnflushedEdits> bequests,
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
-    long serveFromNanos) {}
+    long serveFromNanos) {
+
+  /** For a shard that has been loaded, and so will outlive the files and logs that it came from. */
+  ShardAssignment withoutSources() {
+    return new ShardAssignment(
+        shard,
+        table,
+        epoch,
+        range,
+        List.of(),
+        List.of(),
+        filesLostThroughEpoch,
+        List.of(),
+        serveFromNanos);
+  }
+}
