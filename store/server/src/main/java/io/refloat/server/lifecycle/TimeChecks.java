@@ -6,6 +6,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimeChecks {
   private static final int CLIENTS_REMEMBERED = 4_096;
+
+  /** Longer than clients usually pause between writes, which no limit on faults tells. */
+  private static final long REMEMBERED_FOR = ClockLimits.micros(Duration.ofMinutes(10));
 
   /**
    * What a request must wait for.
@@ -119,13 +123,13 @@ public final class TimeChecks {
 
   /** One that is still there waits for witnesses once more. */
   private void forgetOldClients(long now) {
-    if (now - sweptAt < limits.settling()) {
+    if (now - sweptAt < REMEMBERED_FOR) {
       return;
     }
     sweptAt = now;
     for (int slot = 0; slot < CLIENTS_REMEMBERED; slot++) {
       ClientClock client = clients.get(slot);
-      if (client != null && now - client.notedAt() > limits.settling()) {
+      if (client != null && now - client.notedAt() > REMEMBERED_FOR) {
         clients.compareAndSet(slot, client, null);
       }
     }
