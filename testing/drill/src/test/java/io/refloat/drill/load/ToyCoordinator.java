@@ -90,6 +90,7 @@ final class ToyCoordinator {
       }
       case HOLD_TABLE,
           FLUSH_TABLE,
+          FINALIZE_UPGRADE,
           COMPACT_TABLE,
           DRAIN_SERVER,
           UNDRAIN_SERVER,
