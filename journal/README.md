@@ -125,6 +125,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 - [Names that a stranger would search for](renaming.md)
 - [A quicker CI](quicker-ci.md)
+- [Servers kept what they no longer needed](bug-servers-kept-what-they-no-longer-needed.md)
 - [Instruments for a blackout of under a second](drill-instruments.md)
 - [The main job on the tables that a metrics company has](drill-real-tables.md)
 - [A probe that can show half a second](drill-cheap-probe.md)

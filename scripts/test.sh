@@ -10,7 +10,7 @@ readonly JARS=(jar:jar jar:test-jar)
 readonly LOGS=$root/target/test-logs
 
 # Longest first, so that the lanes end together.
-readonly SUITES=(drills files commands simulated rest other-drills static)
+readonly SUITES=(drills commands other-drills files simulated static rest)
 
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
 readonly LONGEST_SIMULATIONS='!*RunTest,!CrashAtEveryRecordTest,!ModelTest,!LoadTest'
