@@ -66,6 +66,12 @@ public record CatalogView(CatalogStatus status) {
         .anyMatch(member -> member.getLeader() && member.getAddress().equals(address));
   }
 
+  /** False of a node that {@code catalog remove} or {@code catalog replace} has taken out. */
+  boolean hasMember(Node node) {
+    String address = node.address().toString();
+    return status.getMembersList().stream().anyMatch(member -> member.getAddress().equals(address));
+  }
+
   /** Whether the leader hears from {@code node}, which is a member or a file node. */
   public boolean hears(Node node) {
     String address = node.address().toString();

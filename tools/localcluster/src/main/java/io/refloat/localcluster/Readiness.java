@@ -45,12 +45,13 @@ final class Readiness implements AutoCloseable {
       Set<String> live = HdfsPlugin.load().liveDataNodes(layout.hdfs().get());
       return absent(Role.FILE_NODE, node -> live.contains(node.name()));
     }
-    Optional<CatalogView> catalog = CatalogView.ask(network, layout.catalog(), TIMEOUT);
+    Optional<CatalogView> catalog = CatalogView.find(network, layout.catalog(), TIMEOUT);
     if (catalog.isEmpty()) {
       return Optional.of("the catalog to elect a leader");
     }
     Predicate<Node> heard = catalog.get()::hears;
-    return absent(Role.CATALOG, heard).or(() -> absent(Role.FILE_NODE, heard));
+    Predicate<Node> removed = node -> !catalog.get().hasMember(node);
+    return absent(Role.CATALOG, heard.or(removed)).or(() -> absent(Role.FILE_NODE, heard));
   }
 
   private Optional<String> obstacleInStore() {

@@ -94,7 +94,7 @@ public final class StatusCommand extends Subcommand {
   private static StatusReport ofLocal(LocalCluster local, Network network) {
     local.refresh();
     var view = CoordinatorView.ask(network, awake(local, Role.COORDINATOR), TIMEOUT);
-    Optional<CatalogView> catalog = CatalogView.ask(network, awakeCatalog(local), TIMEOUT);
+    Optional<CatalogView> catalog = CatalogView.find(network, awakeCatalog(local), TIMEOUT);
     var gateways = GatewayView.ask(network, awake(local, Role.GATEWAY), TIMEOUT);
     return report(
         network,

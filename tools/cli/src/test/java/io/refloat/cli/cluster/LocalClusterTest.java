@@ -129,6 +129,15 @@ class LocalClusterTest {
   }
 
   @Test
+  void upDoesNotWaitForMembersThatTheCatalogHasRemoved() throws Exception {
+    succeed("cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 --catalog-members 5");
+    var members = LocalCluster.open(folder).layout().catalog();
+    succeed("catalog remove " + members.get(3) + " " + members.get(4));
+
+    assertThat(succeed("cluster up").out()).contains(" is up");
+  }
+
+  @Test
   void statusWarnsOfACatalogThatDoesNot() throws Exception {
     LocalCluster.openOrCreate(folder, new ClusterShape(4, 4, 4, 2, 5));
 
