@@ -24,12 +24,14 @@ import org.slf4j.LoggerFactory;
  * safely begin again, since reports are numbered.
  *
  * @param passOverLost whether an operator has given up the notes that storage has lost
+ * @param trouble hears why, each time that a note cannot be read
  * @param then is run once all is recorded
  */
 record FlushNoteReader(
     Term term,
     IncarnationId server,
     boolean passOverLost,
+    Consumer<String> trouble,
     Consumer<Transaction<ClusterState, ClusterChange, Effect>> then) {
   private static final Logger log = LoggerFactory.getLogger(FlushNoteReader.class);
 
@@ -53,6 +55,7 @@ record FlushNoteReader(
             case CallResult.Replied(List<FileReport> reports) -> record(later, reports);
             case CallResult.Failed(Throwable cause) -> {
               log.warn("Cannot read the flush note of {} yet: {}", server, cause.toString());
+              trouble.accept("its flush note cannot be read: " + cause.getMessage());
               later.after(WalFencer.RETRY.after(attempt), next -> read(next, attempt + 1));
             }
           }

@@ -84,6 +84,7 @@ public final class WalFencer {
                         term,
                         order.server(),
                         order.tailGivenUp(),
+                        why -> troubles.put(order.server(), why),
                         later -> salvaged(later, order, left))
                     .start(transaction);
             case CallResult.Failed(Throwable cause) -> {
@@ -135,7 +136,7 @@ public final class WalFencer {
           switch (answer) {
             case CallResult.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              new FlushNoteReader(term, server, false, later -> fenced(later, server, fenced))
+              new FlushNoteReader(term, server, false, why -> troubles.put(server, why), later -> fenced(later, server, fenced))
                   .start(transaction);
             }
             case CallResult.Failed(Throwable cause) -> {
@@ -213,6 +214,7 @@ public final class WalFencer {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       Supplier<List<Span>> spans) {
+    troubles.remove(server);
     if (!needsFence(transaction.state(), server)) {
       return;
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.refloat.storage.StorageException;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -167,6 +169,30 @@ class NoCoordinatorTest {
           outage.restartAll();
           outage.store.simulation.driver().sleep(Duration.ofMinutes(6));
           swept.complete(false);
+        });
+  }
+
+  @Test
+  void theCheckSaysWhyShardsWaitForANote() {
+    run(
+        1,
+        outage -> {
+          outage.write(WRITES);
+          var readable = new AtomicBoolean();
+          outage.coordinator.tripwire =
+              (_, name) -> {
+                if (!readable.get() && name.matches(StorageLayout.FLUSH_NOTES + ".+/.+")) {
+                  throw new StorageException(StorageException.Reason.UNAVAILABLE, "no copy answers");
+                }
+                return false;
+              };
+          outage.restartAll();
+          outage.store.simulation.driver().sleep(Duration.ofSeconds(20));
+
+          assertThat(outage.client.admin().status().getOfflineShards()).isPositive();
+          assertThat(outage.client.admin().check().getViolationsList())
+              .anyMatch(it -> it.endsWith("its flush note cannot be read: no copy answers"));
+          readable.set(true);
         });
   }
 
