@@ -1,6 +1,6 @@
 # Two old disks look like a shorter log
 
-Id: K34. Status: fixed, but for a log's last second, which is stated in [the fault model](../docs/promises.md#past-the-fault-model).
+Id: K34. Status: open for a log's last second. A part of that is stated in [the fault model](../docs/promises.md#past-the-fault-model), and [the rest has a cure](#what-the-argument-does-not-cover).
 
 Found by: a review, by reading.
 
@@ -76,3 +76,15 @@ Every write would wait for those further machines, and a third old disk would br
 Recording more often would shorten the second, but not end it. While the catalog cannot commit, the time is longer. To stop writes then would turn every outage of the catalog into one of all shards.
 
 `OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecordPassForAShorterLog` is the second history. `UnusedSparesTest` has power cuts like the first.
+
+## What the argument does not cover
+
+[An independent tester](independent-test-of-durability.md) agreed with it for the very last write, while C stays away. The code loses more than that. None of these cures is built.
+
+| what happens | a cure | test, expected to fail |
+|---|---|---|
+| *One* machine that is put back to a snapshot with its memory still takes itself for a witness. The shortest witness decides, so it cuts off what is not yet on record, even though two whole copies answer | Take the longest copy heard. A fence under load would have to copy more often, and the model in `segment.pml` must change with it | `SealChoiceTest.oneRestoredMachineDoesNotOutweighTwoWholeCopies`, on the choice alone |
+| A write that is a quarter of a second old is lost, though the catalog was sound. Only the time of a few messages and a commit is inherent | Report and record at once, with one command in flight. The catalog's log would grow faster | `OldDisksTest.aWriteIsOnRecordAfterAQuarterOfASecond` |
+| Ten writes, made over ten seconds without a catalog, are lost, and nothing is listed even after C has returned with all of them. From then on the two histories do differ | Store the writer's word of what is acknowledged with each frame, and report a copy whose word is past the seal. That is a new format | `OldDisksTest.aLossIsReportedWhenAWholeCopyReturnsAfterTheFence` |
+
+While the coordinator lives, its own check turns most of the first two into an error for a server's log. Nothing does so for the procedure log.

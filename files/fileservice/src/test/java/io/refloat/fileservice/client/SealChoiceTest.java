@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.RevokeReply.Standing;
@@ -50,6 +51,14 @@ class SealChoiceTest {
     assertThat(endIfFiveAreOnRecord(says(WITNESS, 4))).isEmpty();
     assertThat(endIfFiveAreOnRecord(says(WITNESS, 4), says(WITNESS, 6))).contains(6L);
     assertThat(endIfFiveAreOnRecord(says(FOUND, 4), says(FOUND, 5))).contains(5L);
+  }
+
+  /** It was put back to a snapshot of five entries, memory and all. Nine were acknowledged. */
+  @Test
+  @KnownBug(id = "K34", failsWith = "Optional[5]")
+  void oneRestoredMachineDoesNotOutweighTwoWholeCopies() {
+    assertThat(endIfFiveAreOnRecord(says(WITNESS, 5), says(WITNESS, 9), says(WITNESS, 9)))
+        .contains(9L);
   }
 
   @Test

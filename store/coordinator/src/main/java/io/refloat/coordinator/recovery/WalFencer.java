@@ -136,7 +136,12 @@ public final class WalFencer {
           switch (answer) {
             case CallResult.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              new FlushNoteReader(term, server, false, why -> troubles.put(server, why), later -> fenced(later, server, fenced))
+              new FlushNoteReader(
+                      term,
+                      server,
+                      false,
+                      why -> troubles.put(server, why),
+                      later -> fenced(later, server, fenced))
                   .start(transaction);
             }
             case CallResult.Failed(Throwable cause) -> {

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.refloat.storage.StorageException;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -22,12 +20,14 @@ import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -182,7 +182,8 @@ class NoCoordinatorTest {
           outage.coordinator.tripwire =
               (_, name) -> {
                 if (!readable.get() && name.matches(StorageLayout.FLUSH_NOTES + ".+/.+")) {
-                  throw new StorageException(StorageException.Reason.UNAVAILABLE, "no copy answers");
+                  throw new StorageException(
+                      StorageException.Reason.UNAVAILABLE, "no copy answers");
                 }
                 return false;
               };

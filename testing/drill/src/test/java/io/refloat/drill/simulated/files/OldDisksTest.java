@@ -4,6 +4,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
@@ -128,6 +129,46 @@ class OldDisksTest {
           start(old);
 
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  /** A sound catalog could have committed the length many times over in that time. */
+  @Test
+  @KnownBug(id = "K34", failsWith = "Expecting code to raise a throwable")
+  void aWriteIsOnRecordAfterAQuarterOfASecond() {
+    run(
+        it -> {
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, SECOND.dividedBy(4));
+          start(old);
+
+          assertRefused(it);
+        });
+  }
+
+  /** The writer has told the whole copy's node what was acknowledged, and it could keep that. */
+  @Test
+  @KnownBug(id = "K34", failsWith = "what is listed as lost")
+  void aLossIsReportedWhenAWholeCopyReturnsAfterTheFence() {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          save(old);
+          killTheCatalog(it);
+          for (int i = 0; i < 10; i++) {
+            writer.append(new byte[1]).join();
+            it.driver.sleep(SECOND);
+          }
+          it.service.clients.getLast().kill();
+          cutThePower(it, old);
+          start(old);
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+
+          it.service.fileNodes.getLast().start();
+          it.driver.sleep(SECOND.multipliedBy(90));
+
+          assertThat(it.client.listLost("", 9)).as("what is listed as lost").isNotEmpty();
         });
   }
 
