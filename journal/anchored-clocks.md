@@ -22,7 +22,7 @@ A *reading* is what one process showed, some time between question and answer. S
 | rule | why it is right if one machine's clock fails |
 |---|---|
 | 1. The latest time on which two machines agree, to 0.1 s | One of the two is sound. The latest also outvotes any number that were suspended together |
-| 2. An exception to the first: one process leads by just as long as it called and no other machine answered. It had kept pace with them before, and missed nothing | The others stood still. A leap is missed, and a fast clock does not keep pace |
+| 2. An exception to the first: one process leads by just as long as it called and no other machine answered. It had kept pace with them before, and missed nothing. Against two machines that agree, the time is undecided [until another's wall clock shows its time](independent-test-of-time.md) | The others stood still. A leap is missed, and a fast clock does not keep pace |
 | 3. The wall clock of an unanchored process on another machine agrees with the latest clock. Or one of storage agrees with the asker's, less what that missed | It would have to be wrong by just as much |
 | 4. All were heard, and none saw over 1 s more pass: the latest time that two machines have reached | No later one can turn up. A machine gives up only its own gaps |
 
@@ -111,10 +111,10 @@ Each case has two runs in which every process sees the same, and in which differ
 1. **Wall clocks that are mostly wrong or away** (C1, C4, C5, C6) have [their own page](bug-timestamps-without-right-clocks.md).
 2. **Only one machine's monotonic clock is left** (C44). In one run it is suspended for 45 s, and every other process restarts or stays silent. In the other it is not, they restart at once, and all wall clocks jump by 45 s for a while.
    A restarted process has no older clock to compare. To follow the wall clocks at once breaks the promise about short jumps in the second run, and to refuse for a minute breaks that of 60 s. So timestamps are behind for that minute.
-   It takes HDFS, or the restart of every file node that is anchored. If only the *processes* restarted, their kernels' clocks could tell the runs apart, and we do not read those. So it stays a known issue.
+   It takes HDFS, or the restart or suspension of every file node that is anchored. If only the *processes* restarted, their kernels' clocks could tell the runs apart, and we do not read those. So it stays a known issue.
 3. **No other machine's clock answers, and no coordinator** (S13). The server cannot tell the death of the others from its own suspension, and refuses. HDFS could be made to show a clock, through the times of its files. So this too stays a known issue, there only.
 4. **One machine gains under about 0.6 s on all others** (C91, C45, C48). Either it leapt, or they all stood still. Only an unanswered call tells, and there is none within so short a time. We take the earlier time, since late loses nothing.
-   The converse: a sound clock turns fast just as all its calls go unanswered, for under half a second of true time. It is believed for that spell, and outvoted after it. At sixty times its rate that is up to 30 s.
+   The converse: a sound clock turns fast just as all its calls go unanswered, for under half a second of true time. With only two machines it is believed, and [such leads add up](independent-test-of-time.md). At sixty times its rate that is up to 30 s.
    Asking more often would narrow both, and no pace ends them. With two machines and no other clock this is a trade: the old code took the later time, which was right after such suspensions, and expired cells early after such leaps.
 
 ## Rejected: the coordinator alone decides what has expired

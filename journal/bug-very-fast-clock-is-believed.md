@@ -30,6 +30,6 @@ That argument overlooked that suspended machines do not answer. With [anchored c
 
 A fast clock is still believed while its machine has the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
 On the file service it takes a new coordinator, which inherits no anchors of file nodes, and the restart of every other server.
-On any storage it is believed for a moment if it [turns fast just as its calls go unanswered](anchored-clocks.md#what-is-left).
+With two machines, on any storage, it is believed if it [turns fast just as its calls go unanswered](independent-test-of-time.md), and such leads add up (`FastClockTest.norOneSoundOne`).
 
 **Test.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

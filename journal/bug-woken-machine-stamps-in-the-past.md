@@ -32,7 +32,7 @@ Seed 4300370 does, the only one of 800. There timestamps were 14 s behind for 75
 ## What is cured, and what is left
 
 With [anchored clocks](anchored-clocks.md) the file nodes' monotonic clocks count, and the same test passes in `RunningTimeWithFileNodesTest`. The second case is cured for a client on another machine, whose clock makes the server ask (`ClocksOfRequestsTest`).
-It stays on HDFS, and if every anchored file node has restarted meanwhile.
+It stays on HDFS, if every anchored file node has restarted meanwhile, and if [the whole cluster was suspended](independent-test-of-time.md).
 
 Those two seeds pass now, but that proves little: the run draws its faults from the same randomness as the nodes, so new code gets other faults. `AnchoredClocksTest.oneOfTwoMachinesWakesToTrueTimestampsThoughTheOtherLostPowerMeanwhile` stages those of 4100053, with file nodes.
 Fresh seeds still fail in just that way where no third machine has a clock: 2 of 200 did, each run on three kinds of storage (7821022 and 7821038). The old code was not run on those 200.

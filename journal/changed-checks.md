@@ -209,3 +209,14 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | Not yet reviewed. The old set-up demanded S20 itself. The same limits and assertions |
+| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | Not yet reviewed. The old fault was no link's, as its page said. The same assertion and limit |
+| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | Not yet reviewed |
+| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | Not yet reviewed |
+| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | Not yet reviewed |
+| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](anchored-clocks.md#what-is-left). [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
+| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
+| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
+| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
+| `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md). The same assertions. The old input of rule 2 must now give no decision. Not yet reviewed |
+| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |

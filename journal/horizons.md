@@ -61,7 +61,7 @@ A cell that has expired, but that no answer has left out, may still be shown by 
 3. **It is not enough to check the cell that a read meets.** A read stops at a column's first expired version. That one may be covered, while a later put with a lower timestamp lies unseen behind it. So a shard keeps, for each family, a timestamp below which *all* its puts are covered, and a put below it lowers it.
 4. **A read cannot log the time by which it read.** The time may have stepped back since, and puts may have followed. The horizon goes by a fresh reading under the lock, and a read that this does not cover is sent again.
 5. **Rewrites hide cells too.** A flush dropped an expired version whose predecessor, with the same timestamp, lay in an older file. After a step back the replaced value was the answer.
-6. **A limit that is being raised ends at each server's own time**, so what it hides needs a horizon like any other.
+6. **A limit that is being raised ends at each server's confirmed time**, so what it hides needs a horizon like any other.
 7. **On full disks a flush was meant to make room.** So every shard with a horizon wrote a file every few seconds, which no compaction could merge, out of the reserve that a drop needs. Horizons alone now cause no such flush (`FullStorageTest`).
 
 ## Data from `eca08f7b`

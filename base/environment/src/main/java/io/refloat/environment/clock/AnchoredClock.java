@@ -207,10 +207,7 @@ public final class AnchoredClock {
     List<Wall> walls =
         all.stream()
             .filter(it -> heedsWallClocks && !isVoid && voiceOf(it).isEmpty())
-            .map(
-                it ->
-                    new Wall(
-                        machineOf(it), it.wallOffset().plus(-steps.shiftMicros()), it.isStorage()))
+            .map(it -> new Wall(machineOf(it), byWallClock(it), it.isStorage()))
             .toList();
     Set<String> heard = all.stream().map(ClockReading::node).collect(toSet());
     List<Anchor> storage = others.all().stream().filter(Anchor::isStorage).toList();
@@ -247,7 +244,11 @@ public final class AnchoredClock {
 
   private Voice voice(ClockReading reading, Bounds offset, long missed, long alone) {
     Bounds time = reading.offsetOf(offset.plus(reading.clocks().monotonic()));
-    return new Voice(machineOf(reading), time, missed, alone);
+    return new Voice(machineOf(reading), time, byWallClock(reading), missed, alone);
+  }
+
+  private Bounds byWallClock(ClockReading reading) {
+    return reading.wallOffset().plus(-now().steps().shiftMicros());
   }
 
   private String machineOf(ClockReading reading) {

@@ -38,15 +38,19 @@ final class TimeRule {
   /** Empty if the evidence fits two different times. */
   Optional<Bounds> decide(Evidence heard) {
     Optional<Bounds> agreed = latestOfTwoMachines(heard.voices());
-    return heard.voices().stream()
-        .map(Voice::time)
-        .reduce(Bounds::earlier)
-        .flatMap(
-            earliest ->
-                ofOneThatRanAlone(heard.voices(), agreed.orElse(earliest))
-                    .or(() -> agreed)
-                    .or(() -> borneOutByAWallClock(heard))
-                    .or(() -> ifNoneKnowsBetter(heard, earliest)));
+    Bounds earliest = heard.voices().stream().map(Voice::time).reduce(Bounds::earlier).orElse(null);
+    if (earliest == null) {
+      return Optional.empty();
+    }
+    Optional<Voice> leader = oneThatRanAlone(heard.voices(), agreed.orElse(earliest));
+    if (leader.isPresent()) {
+      return leader
+          .filter(it -> agreed.isEmpty() || isSeconded(it, agreed.get(), heard.voices()))
+          .map(Voice::time);
+    }
+    return agreed
+        .or(() -> borneOutByAWallClock(heard))
+        .or(() -> ifNoneKnowsBetter(heard, earliest));
   }
 
   /** Rule 1. Clocks stand still together when their host does, but they do not leap together. */
@@ -72,13 +76,24 @@ final class TimeRule {
   }
 
   /** Rule 2. It leads by just as long as it called in vain, so the others stood still. */
-  private Optional<Bounds> ofOneThatRanAlone(List<Voice> voices, Bounds others) {
+  private Optional<Voice> oneThatRanAlone(List<Voice> voices, Bounds others) {
     return voices.stream()
         .filter(it -> it.missed() == 0 && it.alone() > 0)
         .filter(it -> it.time().minus(others).least() > limits.agreement())
         .filter(it -> it.time().plus(-it.alone()).isNear(others, limits.gap()))
-        .map(Voice::time)
-        .reduce(Bounds::later);
+        .max(comparingLong(it -> it.time().least()));
+  }
+
+  /**
+   * A clock that ran fast while it was cut off leads in the same way. So it overrules two machines
+   * only once another's wall clock has been put forward, and is nearer to its time than to theirs.
+   */
+  private boolean isSeconded(Voice leader, Bounds agreed, List<Voice> voices) {
+    long halfway = (leader.time().least() + agreed.most()) / 2;
+    return voices.stream()
+        .filter(it -> !it.machine().equals(leader.machine()))
+        .map(Voice::wall)
+        .anyMatch(it -> it.least() > halfway && it.isNear(leader.time(), limits.skew()));
   }
 
   /**

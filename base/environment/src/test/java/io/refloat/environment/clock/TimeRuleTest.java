@@ -34,7 +34,7 @@ class TimeRuleTest {
 
   @Test
   void aSlowAnswerCountsOnlyForWhatItHadCertainlyReached() {
-    var slow = new Voice("b", new Bounds(-700_000, 700_000), 0, 0);
+    var slow = new Voice("b", new Bounds(-700_000, 700_000), millis(0), 0, 0);
 
     assertThat(ofSome(at("a", 600), slow)).contains(new Bounds(-700_000, 600_000));
     assertThat(ofSome(at("a", 900), slow)).isEmpty();
@@ -42,9 +42,19 @@ class TimeRuleTest {
 
   @Test
   void oneMachineLeadsTwoOnlyByTheTimeForWhichItCalledInVain() {
-    assertThat(ofSome(at("a", 0), at("b", 0), voice("c", 3_000, 0, 3_200))).contains(millis(3_000));
-    assertThat(ofSome(at("a", 0), at("b", 0), voice("c", 3_000, 0, 6_000))).contains(millis(0));
-    assertThat(ofSome(at("a", 0), at("b", 0), voice("c", 3_000, 3_000, 3_000))).contains(millis(0));
+    Voice woken = withWallAt("b", 3_000);
+
+    assertThat(ofSome(at("a", 0), woken, voice("c", 3_000, 0, 3_200))).contains(millis(3_000));
+    assertThat(ofSome(at("a", 0), woken, voice("c", 3_000, 0, 6_000))).contains(millis(0));
+    assertThat(ofSome(at("a", 0), woken, voice("c", 3_000, 3_000, 3_000))).contains(millis(0));
+  }
+
+  @Test
+  void andOnlyOnceTheWallClockOfAnotherShowsThatTime() {
+    Voice leader = voice("c", 3_000, 0, 3_200);
+
+    assertThat(ofAll(at("a", 0), at("b", 0), leader)).isEmpty();
+    assertThat(ofAll(at("a", 0), withWallAt("b", 60_000), leader)).isEmpty();
   }
 
   @Test
@@ -83,8 +93,12 @@ class TimeRuleTest {
     return voice(machine, time, 0, 0);
   }
 
+  private static Voice withWallAt(String machine, long wall) {
+    return new Voice(machine, millis(0), millis(wall), 0, 0);
+  }
+
   private static Voice voice(String machine, long time, long missed, long alone) {
-    return new Voice(machine, millis(time), missed * 1_000, alone * 1_000);
+    return new Voice(machine, millis(time), millis(time), missed * 1_000, alone * 1_000);
   }
 
   private static Bounds millis(long millis) {

@@ -88,7 +88,9 @@ public final class SchemaSpreader {
   private void answered(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       CallResult<CommandReply> answer) {
-    if (answer instanceof CallResult.Replied(CommandReply reply) && reply.getSteps() == steps) {
+    if (answer instanceof CallResult.Replied(CommandReply reply)
+        && reply.getSteps() == steps
+        && !reply.getTimeIsStale()) {
       latestMicros = Math.max(latestMicros, reply.getNowMicros());
     } else {
       counts = false;

@@ -129,6 +129,14 @@ final class ClusterClock {
     return agrees;
   }
 
+  /** Call it often. A process that stalls between any two rounds sees time pass only here. */
+  void look() {
+    LocalClock.State now = anchored.now();
+    if (undecided != null) {
+      undecided.pass(now.monotonic());
+    }
+  }
+
   /** Call it at least every heartbeat, once there are servers to ask. */
   Round beginRound() {
     vote(anchored.ownReading(), timeouts.clockSkew());

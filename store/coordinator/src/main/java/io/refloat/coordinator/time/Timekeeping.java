@@ -102,7 +102,7 @@ public final class Timekeeping {
   }
 
   public void tick() {
-    clock().anchored().now();
+    clock().look();
     if (servers().hasHeardAny()
         && (isPollDue || hasPassed(term.timeouts().heartbeat(), polledNanos))) {
       poll(isPollDue);

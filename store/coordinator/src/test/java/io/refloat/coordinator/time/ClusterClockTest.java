@@ -78,6 +78,15 @@ class ClusterClockTest {
 
   @Test
   void reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack() {
+    keepsTheTimeThoughReportsWait(false);
+  }
+
+  @Test
+  void norIfNoAnswerToAPollReplacesThem() {
+    keepsTheTimeThoughReportsWait(true);
+  }
+
+  private static void keepsTheTimeThoughReportsWait(boolean pollsGoUnanswered) {
     for (boolean toldBefore : List.of(false, true)) {
       run(
           cluster -> {
@@ -87,7 +96,10 @@ class ClusterClockTest {
               cluster.takeOver(cluster.record);
             }
             cluster.reportsWait = Duration.ofSeconds(4);
+            cluster.pollsGoUnanswered = pollsGoUnanswered;
+            cluster.isUnused = !pollsGoUnanswered; // an unused one would mend its time at once
             cluster.beat(1);
+            cluster.pollsGoUnanswered = false;
             cluster.reportsWait = Duration.ZERO;
             cluster.beat(1);
             assertThat(cluster.error()).isZero();
@@ -266,6 +278,7 @@ class ClusterClockTest {
     TimeRecord record = TimeRecord.NONE;
     boolean isUnused = true;
     boolean logIsStalled;
+    boolean pollsGoUnanswered;
     Duration reportsWait = Duration.ZERO;
     ClusterTime last = ClusterTime.getDefaultInstance();
 
@@ -316,7 +329,9 @@ class ClusterClockTest {
       ClusterClock.Round round = clock.beginRound();
       clock.marked(0, round.asked());
       List<ClockReading> readings =
-          servers.keySet().stream().map(it -> read(it, Duration.ZERO)).toList();
+          pollsGoUnanswered
+              ? List.of()
+              : servers.keySet().stream().map(it -> read(it, Duration.ZERO)).toList();
       readings.forEach(it -> clock.vote(it, Timeouts.DEFAULT.clockSkew()));
       var peers =
           new Peers(

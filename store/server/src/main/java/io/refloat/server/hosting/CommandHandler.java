@@ -64,7 +64,8 @@ public final class CommandHandler {
     }
     var reply =
         CommandReply.newBuilder()
-            .setNowMicros(host.clock().now().micros())
+            .setTimeIsStale(request.getSchemasList().stream().anyMatch(schemas::awaitsTime))
+            .setNowMicros(host.clock().expiry().micros())
             .setSteps(steps)
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {

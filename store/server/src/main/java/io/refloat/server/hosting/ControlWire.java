@@ -127,11 +127,15 @@ public final class ControlWire {
         bequest.getFlushedThrough());
   }
 
+  static boolean isEnding(FormerLimitsOrBuilder limits) {
+    return limits.getMaxAgeMicros() != 0 && limits.getEndedMicros() == 0;
+  }
+
   private static FamilySpec decodeFamily(FamilySchema family, ClusterInstant now) {
     var former = new ArrayList<FormerLimits>();
     for (FormerLimitsOrBuilder limits : family.getFormerList()) {
       long age = limits.getMaxAgeMicros();
-      boolean ending = age != 0 && limits.getEndedMicros() == 0;
+      boolean ending = isEnding(limits);
       long oldestKept = ending ? now.oldestKept(age) : limits.getEndedMicros() - age;
       former.add(
           new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));

@@ -58,10 +58,24 @@ final class Schemas {
     return newest::schema;
   }
 
+  /**
+   * Whether a limit on age is being raised, and the time must be confirmed before it can end. This
+   * clock's own word will not do, since what a former limit hides is gone for good.
+   */
+  boolean awaitsTime(TableSchema table) {
+    return !clock.isExpiryCurrent()
+        && table.getFamiliesList().stream()
+            .flatMap(family -> family.getFormerList().stream())
+            .anyMatch(ControlWire::isEnding);
+  }
+
   private final class Newest {
     TableSchema message;
     volatile Schema schema;
     volatile long shiftMicros;
+
+    /** A limit was ended at a confirmed time that may be long past. */
+    volatile boolean isProvisional;
 
     Newest(TableSchema table) {
       take(table);
@@ -69,7 +83,7 @@ final class Schemas {
 
     /** After a step back, a limit on age that is still being raised would hide new cells. */
     Schema schema() {
-      if (clock.steps().shiftMicros() < shiftMicros) {
+      if (isProvisional || clock.steps().shiftMicros() < shiftMicros) {
         synchronized (Schemas.this) {
           take(message);
         }
@@ -78,10 +92,12 @@ final class Schemas {
     }
 
     void take(TableSchema table) {
-      ClusterInstant now = clock.now();
+      boolean awaitsTime = awaitsTime(table);
+      ClusterInstant now = clock.expiry();
       message = table;
       schema = ControlWire.decodeSchema(table, now);
       shiftMicros = now.steps().shiftMicros();
+      isProvisional = awaitsTime;
     }
   }
 }

@@ -80,6 +80,11 @@ public final class ServerClock {
     return instant(now, recorded.hold(Math.clamp(now.running(), last, last + leeway)));
   }
 
+  /** Whether {@link #expiry} is near what this clock shows, gaps included. */
+  public boolean isExpiryCurrent() {
+    return now().micros() + anchored.now().missed() - expiry().micros() <= limits.skew();
+  }
+
   /**
    * The timestamp for a new cell. A gap may yet be borne out, which would age a cell that was
    * stamped without it. So where one is no bar to stamping, it counts as far as the wall clock

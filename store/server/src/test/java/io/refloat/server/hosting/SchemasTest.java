@@ -25,6 +25,8 @@ class SchemasTest {
         simulation -> {
           Environment node = simulation.driver();
           var clock = new ServerClock(node, "machine", Timeouts.DEFAULT);
+          clock.adjust(ToldTime.of(clock, node.wallMicros(), TimeSteps.NONE));
+          ToldTime.confirm(clock);
           var schemas = new Schemas(clock);
           var table = TableSchema.newBuilder().setId(1);
           table.addFamiliesBuilder().setName("f").addFormerBuilder().setMaxAgeMicros(HOUR_MICROS);

@@ -113,6 +113,45 @@ class AnchoredClocksTest {
     expiresNothingEarlyOnTheLastMachine(Storage.ON_OTHER_MACHINES);
   }
 
+  /** As on a laptop that sleeps, or on virtual machines of one host. */
+  @Test
+  @KnownBug(id = "C44", failsWith = "expected: 0L but was: -")
+  void aClusterThatWasSuspendedAsAWholeWakesToTrueTimestamps() {
+    run(
+        1,
+        Storage.ON_THE_SAME_MACHINES,
+        cluster -> {
+          List<SimulatedNode> all = cluster.machines.all.getFirst().processes();
+          cluster.put("r");
+          all.forEach(SimulatedNode::suspend);
+          cluster.sleep(ofMinutes(10));
+          all.forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(30));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void aCoordinatorThatKeepsStallingStillMakesItsColdStart() {
+    run(
+        1,
+        Storage.ON_THE_SAME_MACHINES,
+        cluster -> {
+          long before = cluster.machines.mostColdStartsTold;
+          cluster.restartAfter(Duration.ZERO);
+          SimulatedNode coordinator = cluster.machines.all.getFirst().coordinator();
+          for (int stall = 0; stall < 40; stall++) {
+            coordinator.pause();
+            cluster.sleep(ofMillis(600));
+            coordinator.resume();
+            cluster.sleep(ofMillis(200));
+          }
+
+          assertThat(cluster.machines.mostColdStartsTold).isGreaterThan(before);
+        });
+  }
+
   private static void expiresNothingEarlyOnTheLastMachine(Storage storage) {
     run(
         2,
