@@ -30,3 +30,12 @@ An operator who creates a table in 1,000 shards expects data. We looked at three
 - **A floor** was chosen: a table keeps as many shards as it was created with, which costs one number. A shard that has no file is never merged either, so one busy end of a table cannot cause the merging of its empty other end.
 
 How long shards have been idle is not durable, so the hour begins again at a takeover.
+
+## A shared file was counted twice
+
+`AutomaticSplitsTest` began to wait in vain for the halves of a hot shard to be merged. We suspected the balancer's new pause, wrongly. Printing what the planner saw showed two idle halves that it took for 34,043 bytes,
+against a limit of 32,768. It had added up each half's files, so the 1,576 bytes of the file that they shared counted twice. That bug is old; presumably the first heartbeats, which are now hurried, brought the split forward and left more
+writes after it. Now a file counts once, which is still an upper bound, and `PlannersTest` checks it directly.
+
+That test's margin is only 301 bytes, so another change of schedule may fail it again. The other 30,478 bytes are unflushed edits at their size in the log, some twenty times what these overwrites take in a file.
+We still count them, since the coordinator cannot know how much they will shrink, and a merge must not make a shard that is split next. With the defaults, shards are flushed for age (30 minutes) before they have been idle for their hour.

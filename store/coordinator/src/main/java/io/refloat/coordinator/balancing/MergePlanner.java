@@ -7,9 +7,11 @@ import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,8 +31,8 @@ final class MergePlanner {
         sample.shards().stream()
             .filter(shard -> sample.isAvailable(shard) && sample.tableOf(shard).addedShards() > 0)
             .filter(shard -> history.staysIdle(shard.id()) && servers.contains(shard.server()))
-            .filter(
-                shard -> !shard.contents().files().isEmpty() && bytesOf(shard, sample) <= mostBytes)
+            .filter(shard -> !shard.contents().files().isEmpty())
+            .filter(shard -> mergedBytesAtMost(List.of(shard), sample) <= mostBytes)
             .sorted(
                 Comparator.<ShardState>comparingLong(shard -> shard.table().value())
                     .thenComparing(shard -> shard.range().start()))
@@ -43,7 +45,7 @@ final class MergePlanner {
       ShardState upper = idle.get(next);
       if (lower.table().equals(upper.table())
           && lower.range().end().equals(upper.range().start())
-          && bytesOf(lower, sample) + bytesOf(upper, sample) <= mostBytes
+          && mergedBytesAtMost(List.of(lower, upper), sample) <= mostBytes
           && planned.count(lower.table()) < sample.tableOf(lower).addedShards()) {
         var merge = new MergeShards(sample.tableOf(lower).name(), lower.range().start());
         merges.add(
@@ -55,8 +57,19 @@ final class MergePlanner {
     return merges;
   }
 
-  private static long bytesOf(ShardState shard, ClusterSample sample) {
-    ReportedLoads.Load load = sample.loadOf(shard);
-    return SplitPlanner.fileBytesAtMost(shard) + (load == null ? 0 : load.unflushedBytes());
+  /** A file counts once, however many references to it splits have left. */
+  private static long mergedBytesAtMost(List<ShardState> shards, ClusterSample sample) {
+    var counted = new HashSet<String>();
+    long bytes = 0;
+    for (ShardState shard : shards) {
+      ReportedLoads.Load load = sample.loadOf(shard);
+      bytes += load == null ? 0 : load.unflushedBytes();
+      for (SortedFileRef file : shard.contents().files()) {
+        if (counted.add(file.path())) {
+          bytes += file.bytes();
+        }
+      }
+    }
+    return bytes;
   }
 }

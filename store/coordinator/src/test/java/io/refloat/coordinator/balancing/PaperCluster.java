@@ -70,9 +70,12 @@ final class PaperCluster {
   }
 
   void giveFile(ShardState shard, long bytes) {
+    giveFile(shard, "file of " + shard.id(), bytes);
+  }
+
+  void giveFile(ShardState shard, String path, long bytes) {
     var contents =
-        new ShardContents(
-            List.of(new SortedFileRef("file of " + shard.id(), bytes, shard.range())), List.of());
+        new ShardContents(List.of(new SortedFileRef(path, bytes, shard.range())), List.of());
     put(shard.id(), shard.table(), shard.range(), contents, shard.server());
   }
 

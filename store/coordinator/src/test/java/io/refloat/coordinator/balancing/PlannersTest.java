@@ -83,6 +83,23 @@ class PlannersTest {
   }
 
   @Test
+  void aFileThatNeighboursShareCountsOnceTowardsTheirMerge() {
+    var cluster = new PaperCluster(2, 2);
+    List<ShardState> shards = cluster.addTable(4, i -> i % 2);
+    shards.subList(0, 2).forEach(shard -> cluster.giveFile(shard, MERGE_BYTES));
+    shards.subList(2, 4).forEach(shard -> cluster.giveFile(shard, "shared", MERGE_BYTES));
+    cluster.rates = _ -> 0;
+    cluster.tables.put(shards.getFirst().table(), new ClusterSample.TableFacts("t", 2));
+    for (int round = 1; round < BalancerSettings.DEFAULT.roundsOfIdleness(); round++) {
+      var _ = cluster.sample();
+    }
+
+    assertThat(MergePlanner.plan(cluster.sample(), cluster.history, MERGE_BYTES))
+        .extracting(Proposal::operation)
+        .containsExactly(new MergeShards("t", PaperCluster.key(2)));
+  }
+
+  @Test
   void onlySmallIdleNeighboursWithDataAreMergedAndOnlyDownToTheTablesFirstSize() {
     var cluster = new PaperCluster(2, 2);
     List<ShardState> shards = cluster.addTable(12, i -> i % 2);
