@@ -26,7 +26,7 @@ class FileServiceRunTest {
     assertThat(run(101)).isEqualTo(run(101));
   }
 
-  /** This seed showed the open bug F60, until the file service gave it another schedule. */
+  /** This seed showed F60 under an earlier schedule. {@link LeadersRackTest} shows it now. */
   @Test
   void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
     assertThat(run(4_200_773).acknowledgedWrites()).isPositive();
