@@ -299,6 +299,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E41 | [On HDFS, each new segment that failed kept room reserved](bug-hdfs-kept-room-for-spares-that-failed.md) | fixed |
 | E42 | [Two file nodes that retired together never finished](bug-two-file-nodes-never-retired-together.md) | fixed |
 | E43 | [One rack's SSD hid that HDFS's disks were full](bug-hdfs-overlooked-the-volumes-that-it-falls-back-to.md) | fixed |
+| | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](bug-hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |

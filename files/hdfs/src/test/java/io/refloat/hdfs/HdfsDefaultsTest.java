@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.refloat.hdfs.TestHdfs.SilentPorts;
 import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.hdfs.log.TestSearch;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.LeaseLimit;
 import io.refloat.storage.FileWriter;
@@ -103,6 +104,41 @@ class HdfsDefaultsTest {
           .until(() -> log.write(1).lastBlock().getLocations().length == names.size());
       log.crash();
       log.assertWholeOnceFenced(storage);
+    }
+  }
+
+  /** A busy machine is slow over each offer, so their number decides how long an append waits. */
+  @Test
+  void aNameNodeIsAskedForOtherDataNodesOnlyIfItHasAny(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
+        HdfsTree tree = hdfs.tree()) {
+      hdfs.stop(List.of("c1"));
+      long before = hdfs.lastBlockId();
+      assertThat(pipelineOfANewFile(tree, "/first")).hasSize(2);
+      assertThat(hdfs.lastBlockId() - before).as("offers").isEqualTo(2);
+      assertThat(tree.choice().exists()).isFalse();
+      hdfs.start(List.of("d1"));
+      assertThat(pipelineOfANewFile(tree, "/second")).hasSizeGreaterThanOrEqualTo(2);
+      assertThat(tree.choice().exists()).isTrue();
+    }
+  }
+
+  @Test
+  void aSearchOnThreeDataNodesDoesNotPileUpSparesThatAreAlike(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
+        HdfsTree tree = hdfs.tree()) {
+      assertThat(pipelineOfANewFile(tree, "/file")).hasSize(3);
+      assertThat(TestSearch.sparesBegunOn(tree)).isBetween(6, 10);
+    }
+  }
+
+  private static List<DatanodeInfo> pipelineOfANewFile(HdfsTree tree, String path)
+      throws IOException {
+    try (DFSOutputStream out = tree.create(path, 1 << 20)) {
+      out.write(0);
+      out.hsync();
+      return HdfsTree.pipelineOf(out);
     }
   }
 

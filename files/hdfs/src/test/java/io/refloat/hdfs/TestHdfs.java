@@ -319,6 +319,15 @@ final class TestHdfs implements AutoCloseable {
         .sum();
   }
 
+  /** Grows by one with each block that the NameNode offers, even if that is then abandoned. */
+  long lastBlockId() {
+    return nameNode
+        .getNamesystem()
+        .getBlockManager()
+        .getBlockIdManager()
+        .getLastAllocatedContiguousBlockId();
+  }
+
   private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);

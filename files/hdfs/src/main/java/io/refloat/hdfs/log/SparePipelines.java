@@ -20,6 +20,9 @@ final class SparePipelines {
   private static final int MOST_PER_ROUND = 4;
   private static final int MOST_OPENING = 32;
 
+  /** The pipelines that three DataNodes can form. One of them may go around a cut link. */
+  private static final int ORDERS_OF_THREE = 6;
+
   private final StoreRoot root;
   private final Environment environment;
   private final Executor threads;
@@ -58,12 +61,19 @@ final class SparePipelines {
       hungDisksFound = root.tree().disks().found();
       rounds++;
       roundBeganNanos = environment.nanos();
-      for (int i = 0; i < Math.min(rounds, MOST_PER_ROUND) && opening < MOST_OPENING; i++) {
+      int spares = sizeOfRound();
+      for (int i = 0; i < spares && opening < MOST_OPENING; i++) {
         opening++;
         threads.execute(this::open);
       }
     }
     return Optional.ofNullable(found);
+  }
+
+  /** Spares side by side are of use only while they may get pipelines that have not been tried. */
+  private int sizeOfRound() {
+    boolean mayDiffer = root.tree().choice().exists() || opening < ORDERS_OF_THREE;
+    return mayDiffer ? Math.min(rounds, MOST_PER_ROUND) : 1;
   }
 
   /** Where every spare is slow to open, more of them would only make all slower still. */

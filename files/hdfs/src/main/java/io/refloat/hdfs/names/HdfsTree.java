@@ -33,6 +33,7 @@ public record HdfsTree(
     DFSClient fileClient,
     DFSClient segmentClient,
     HungDisks disks,
+    PlacementChoice choice,
     Configuration configuration)
     implements Closeable {
   /** The bytes under one of HDFS's checksums. */
@@ -51,9 +52,15 @@ public record HdfsTree(
   public static HdfsTree of(DFSClient client, Configuration configuration, Environment environment)
       throws IOException {
     var disks = new HungDisks(client, environment);
-    DFSClient files = LivePipelines.clientBeside(client, disks, configuration, environment);
+    var choice = new PlacementChoice(client);
+    DFSClient files = LivePipelines.clientBeside(client, disks, choice, configuration, environment);
     return new HdfsTree(
-        client, files, FixedPipelines.clientBeside(files, configuration), disks, configuration);
+        client,
+        files,
+        FixedPipelines.clientBeside(files, configuration),
+        disks,
+        choice,
+        configuration);
   }
 
   /** A path that follows a file or directory through renames, and never leads to another. */

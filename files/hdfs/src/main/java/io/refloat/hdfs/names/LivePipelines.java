@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * often drop a healthy DataNode and wait again.
  */
 record LivePipelines(
-    ClientProtocol nameNode, SilentDataNodes silence, HungDisks disks, short usualCopies)
+    ClientProtocol nameNode,
+    SilentDataNodes silence,
+    HungDisks disks,
+    PlacementChoice choice,
+    short usualCopies)
     implements InvocationHandler {
   /** Places among the arguments of {@link ClientProtocol#addBlock}. */
   private static final int PATH = 0;
@@ -51,7 +55,11 @@ record LivePipelines(
 
   /** A client that calls the NameNode through {@code other}, which must outlive it. */
   static DFSClient clientBeside(
-      DFSClient other, HungDisks disks, Configuration configuration, Environment environment)
+      DFSClient other,
+      HungDisks disks,
+      PlacementChoice choice,
+      Configuration configuration,
+      Environment environment)
       throws IOException {
     Object nameNode =
         Proxy.newProxyInstance(
@@ -61,6 +69,7 @@ record LivePipelines(
                 other.getNamenode(),
                 new SilentDataNodes(other, disks, configuration, environment),
                 disks,
+                choice,
                 other.getConf().getDefaultReplication()));
     return new DFSClient(null, (ClientProtocol) nameNode, configuration, null);
   }
@@ -99,6 +108,7 @@ record LivePipelines(
   private LocatedBlock addBlockAroundSilence(
       Method method, Object[] arguments, Set<DatanodeInfo> shunned) throws Throwable {
     var block = (LocatedBlock) call(method, arguments);
+    choice.learnFrom(block.getLocations());
     Object[] narrowed = arguments;
     boolean askedForFewer = false;
     for (int offers = 1; ; offers++) {
@@ -109,8 +119,7 @@ record LivePipelines(
       shunned.addAll(away);
       LocatedBlock live = without(away, block);
       List<DatanodeInfo> left = List.of(live.getLocations());
-      boolean last =
-          offers >= (Redundancy.racksOf(left) >= 2 ? OFFERS_FOR_ALL_COPIES : MOST_OFFERS);
+      boolean last = offers >= offersBeforeSettlingFor(left, arguments[PREVIOUS] == null);
       if (last && left.size() < 2) {
         return block;
       }
@@ -125,6 +134,15 @@ record LivePipelines(
           last ? tryForCopies(left.size(), method, narrowed) : tryToAddBlock(method, narrowed);
       block = other != null ? other : (LocatedBlock) call(method, arguments);
     }
+  }
+
+  /** Only a file's first block can be asked for with fewer copies. */
+  private int offersBeforeSettlingFor(List<DatanodeInfo> left, boolean firstBlock) {
+    if (Redundancy.racksOf(left) < 2) {
+      return MOST_OFFERS;
+    }
+    choice.refresh(); // a DataNode may have joined
+    return firstBlock && !choice.exists() ? 1 : OFFERS_FOR_ALL_COPIES;
   }
 
   /**

@@ -3,9 +3,9 @@ package io.refloat.drill.simulated.files;
 import io.refloat.drill.Violations;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Workload;
-import io.refloat.simulation.Simulation;
 import io.refloat.environment.Timeouts;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,10 +16,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On three racks, a writer needs the catalog in order to leave one, and so waits for an election. */
+/**
+ * On three racks, a writer needs the catalog in order to leave one, and so waits for an election.
+ */
 class LeadersRackTest {
   private static final FileServiceKnobs THREE_RACKS =
-      new FileServiceKnobs(3, 3, 3, Duration.ofMillis(8), Duration.ofSeconds(1), Duration.ofMillis(150), 1, Timeouts.DEFAULT);
+      new FileServiceKnobs(
+          3,
+          3,
+          3,
+          Duration.ofMillis(8),
+          Duration.ofSeconds(1),
+          Duration.ofMillis(150),
+          1,
+          Timeouts.DEFAULT);
   private static final int CUTS = 40;
 
   @TempDir Path scratch;
@@ -39,12 +49,12 @@ class LeadersRackTest {
     Simulation.run(1, this::cutAgainAndAgain);
   }
 
-  private void cutAgainAndAgain(Simulation simulation)
-      throws IOException, InterruptedException {
+  private void cutAgainAndAgain(Simulation simulation) throws IOException, InterruptedException {
     var service = new SimulatedFileService(simulation, THREE_RACKS, scratch);
     started = service;
     service.start();
-    var waits = new MaskedWaits(simulation.driver(), Timeouts.DEFAULT, new WaitTimes(), new WaitTimes());
+    var waits =
+        new MaskedWaits(simulation.driver(), Timeouts.DEFAULT, new WaitTimes(), new WaitTimes());
     waits.excuseFences(); // no cut waits for repair to deal with the last restart
     new Workload(simulation.driver(), THREE_RACKS.load(), service::connect, waits, new Violations())
         .start(new SplittableRandom(simulation.random().nextLong()));
