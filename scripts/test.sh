@@ -13,7 +13,7 @@ readonly LOGS=$root/target/test-logs
 readonly SUITES=(drills commands other-drills files simulated static rest)
 
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
-readonly LONGEST_SIMULATIONS='!*RunTest,!CrashAtEveryRecordTest,!ModelTest,!LoadTest'
+readonly NOT_FAST='!*RunTest,!CrashAtEveryRecordTest,!ModelTest,!LoadTest,!MonthsSimulationTest,!SlowStorageTest,!AbandonDamagedLogTest,!ShimTest'
 
 # Prints a pattern for the tests in these packages, or with ! before a name for those outside it.
 packages() {
@@ -56,7 +56,7 @@ run_suite() {
       start_tests 1 "$(packages hdfs)"
       ;;
     simulated) start_simulated 3 '' ;;
-    fast) start_simulated $((($(processor_count) + 3) / 4)) ",$LONGEST_SIMULATIONS" ;;
+    fast) start_simulated $((($(processor_count) + 3) / 4)) ",$NOT_FAST" ;;
     rest) # takes whatever the others do not name, so a new test cannot be left out
       start_tests 1 "$(packages gateway)"
       start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway})"
