@@ -125,6 +125,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 - [Names that a stranger would search for](renaming.md)
 - [A quicker CI](quicker-ci.md)
+- [Where the work on losses left us](after-the-losses.md)
+- [`twentieth` before and after the work on losses](twentieth-after-the-losses.md)
 - [Servers kept what they no longer needed](bug-servers-kept-what-they-no-longer-needed.md)
 - [Instruments for a blackout of under a second](drill-instruments.md)
 - [The main job on the tables that a metrics company has](drill-real-tables.md)
