@@ -23,7 +23,6 @@ final class CallerClock {
 
   // Guarded by this. The offset is from the caller's clock to our monotonic one.
   private long offsetMicros;
-  private boolean measured;
   private OptionalLong lateSinceNanos = OptionalLong.empty();
 
   private CallerClock(Environment environment) {
@@ -47,12 +46,7 @@ final class CallerClock {
    *
    * @param sentAfterNanos a moment before which it cannot have been sent, if one is known
    */
-  synchronized Duration delayOf(
-      long beganMicros, long arrivedNanos, OptionalLong sentAfterNanos, boolean canProve) {
-    if (!measured && canProve) {
-      offsetMicros = Long.MIN_VALUE;
-    }
-    measured = true;
+  synchronized Duration delayOf(long beganMicros, long arrivedNanos, OptionalLong sentAfterNanos) {
     long longest = arrivedNanos - connectedNanos;
     longest = Math.min(longest, arrivedNanos - sentAfterNanos.orElse(connectedNanos));
     long difference = micros(arrivedNanos) - beganMicros;

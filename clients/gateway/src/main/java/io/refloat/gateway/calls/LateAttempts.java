@@ -49,7 +49,7 @@ final class LateAttempts {
       return timeout;
     }
     CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
-    Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie), returnsCookies(headers));
+    Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie));
     if (delay.compareTo(timeout.dividedBy(2)) <= 0) {
       clock.noteOnTime();
       return timeout.minus(delay);
