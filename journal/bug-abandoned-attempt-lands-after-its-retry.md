@@ -66,12 +66,41 @@ A request has no id, so only its deadline can tell them apart. We held that it c
 [An independent test](independent-test-of-plain-use.md) found a case that the list lacks. A connection starts from equal clocks, so a clock that is *steadily* ahead hides as much delay in the connection's first write.
 A real gateway applied a delete that had a timeout of 5 s and was 6 s old, from a clock 10 s ahead. With a right clock it refused it. `HeldUpAttemptTest.theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline` is the known bug.
 
-The argument also assumed that only the caller's clock can bound an attempt's age. Neither of these needs it, and neither has been built:
+The argument also assumed that only the caller's clock can bound an attempt's age. Neither of these needs it, and the gateway has neither:
 
 | cure | covers | cost |
 |---|---|---|
-| Ask a connection's first write to come again with a cookie, unless the connection is new | The clock that is ahead. Done for every write, also clocks that jump, and proxies | A round trip for each write so treated |
+| Ask a connection's first write to come again with a cookie, unless the connection is new | The clock that is ahead. Done for every write, also clocks that jump, and proxies | A round trip for each write so treated. It breaks clients whose retries are off |
 | Send an HTTP/2 `PING` when a write arrives, and begin it only after the answer | Node's client and changes to tables. A caller that has given up has sent its reset before that answer. It does not reach through a proxy that ends HTTP/2, and leaves the way from the gateway to the server | A round trip, and gRPC's server has no public call for it |
+
+### The cookie was built, and breaks a working client
+
+The commit "Ask a connection's first write for proof of its age" dropped the assumption of equal clocks for callers that announce cookies. A first write was taken to be as old as its connection, unless a cookie proved it younger.
+The known bug's test then passed, as did the other seven of `HeldUpAttemptTest`.
+
+But announcing cookies is not returning them. With `setSimpleTimeoutNoRetriesDuration`, Google's Java client still announces them, and makes no second attempt that could carry one.
+With a right clock and a timeout of 10 s, it read a row, waited 5 s and wrote five times. All five writes got `UNAVAILABLE`, where none does today. "Start a connection from equal clocks again" took the cure out, and `SingleAttemptTest` keeps that client working.
+
+No other rule on a write's headers and arrival can do better. These two callers connect at 0 s, and the same bytes arrive from each at 20 s, with a timeout of 20 s:
+
+| caller | sent at | stated beginning | the gateway must |
+|---|---|---|---|
+| Right clock, retries off | 20 s | 20 s | apply it |
+| Clock 20 s ahead | 0 s | 20 s | refuse it |
+
+We weighed three variants on paper.
+
+| variant | why not |
+|---|---|
+| Ask only once on each connection | The first caller still gets an error, and of two writes that were held up together the second passes |
+| Believe a caller after 3 s without a cookie | The first caller gets errors for 3 s, and two long delays in a row deceive the gateway |
+| Measure the clock on reads too | It leaves a connection whose first call is the write. Behind a proxy, one reader whose clock is ahead would get the first caller's writes refused |
+
+### The ping is the cure that is left
+
+Only a question that the caller's *transport* answers can tell those two apart without the program's help. It is not built, and how each client orders its reset and its answer is untested.
+It belongs in the port, in `base/protocol`, since the gateway never sees the HTTP/2 connection. `ForeignResets.watch` is already handed that connection, and could offer a ping through the transport's attributes.
+Writes that arrive together can share one. It would not replace `CallerClock`, which also tells the server how much time is left, and works through a proxy. Its round trip on every write should be measured first.
 
 ## Other ways that we weighed for the part between a gateway and a server
 
