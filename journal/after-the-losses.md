@@ -2,18 +2,19 @@
 
 ## Runs after the independent tests' fixes
 
-These were at `b7ea0903`, on a shared machine, with fresh seeds. They followed [the independent check](promise-check-after-the-losses.md), with the same program. Later changes to the product touch only HDFS and the gateway.
+These were at `b7ea0903`, on a shared machine, with fresh seeds. They followed [the independent check](promise-check-after-the-losses.md), with the same program. Later changes to the product touch only HDFS.
 
 | run | seed | acknowledged writes | faults | longest outage | verdict |
 |---|---|---|---|---|---|
 | `clocks` | 700389627 | 97,660 | 20 | 34.6 s | All held. 951 reads saw expiry late, by at most 17.6 s, which the power cuts excuse |
 | `storms` | 369582423 | 112,035 | 135 | 23.5 s | All held |
 
-`drill simulation` passed 160 fresh seeds, in tens from 9300000 on. We had planned 1,000.
+`drill simulation` ran 180 fresh seeds, where we had planned 1,000, and **two failed**. In the run with stopped clocks, seed 9301019 gave a timestamp that was 5.2 s behind, and 9302016 one that was 10.9 s behind.
+Neither was traced. The symptom and the rate are those of [C44](bug-woken-machine-stamps-in-the-past.md). `./refloat drill simulation --seed 9301019 --seeds 1` repeats the first.
 
 ## What should come next
 
-1. **Losses and wrong answers that have a cure which is not built.** They come before any work on speed. [K34's last second](independent-test-of-durability.md), [parts of C44, C48, C91 and C1](independent-test-of-time.md), and whatever the README still lists of [K18](bug-abandoned-attempt-lands-after-its-retry.md).
+1. **Losses and wrong answers that have a cure which is not built.** They come before any work on speed. [K34's last second](independent-test-of-durability.md), [parts of C44, C48, C91 and C1](independent-test-of-time.md), and [K18](bug-abandoned-attempt-lands-after-its-retry.md#the-ping-is-the-cure-that-is-left).
    The new clocks are also [weaker than the old](anchored-clocks.md) where a client is suspended with its server, and the same test saw expiry 106 s late without tracing it.
 2. **A possible slowdown.** [`twentieth`](twentieth-after-the-losses.md) was much slower in two runs of three, and its p99 before the fault about doubled in all three. Outages in `storms` were 20 and 23.5 s, against 4 to 6 s at `0c425d1a`.
    Nothing has been isolated. Time `--max-age 0 --shared-probe` first. Our guesses are the sync that a read pays for [a horizon](horizons.md), witnesses for each write when client and server share a machine, the catalog's records of logs' lengths, and the listing of flush notes in each recovery.
