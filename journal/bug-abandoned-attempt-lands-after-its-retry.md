@@ -81,6 +81,8 @@ The known bug's test then passed, as did the other seven of `HeldUpAttemptTest`.
 But announcing cookies is not returning them. With `setSimpleTimeoutNoRetriesDuration`, Google's Java client still announces them, and makes no second attempt that could carry one.
 With a right clock and a timeout of 10 s, it read a row, waited 5 s and wrote five times. All five writes got `UNAVAILABLE`, where none does today. "Start a connection from equal clocks again" took the cure out, and `SingleAttemptTest` keeps that client working.
 
+Today's rule fails the same client if its clock is *behind*. An hour behind, with a timeout of 4 s, it read a row, waited 3 s, and had five of five writes refused over 6 s. That is not fixed.
+
 No other rule on a write's headers and arrival can do better. These two callers connect at 0 s, and the same bytes arrive from each at 20 s, with a timeout of 20 s:
 
 | caller | sent at | stated beginning | the gateway must |
