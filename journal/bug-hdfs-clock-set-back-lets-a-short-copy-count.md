@@ -1,12 +1,12 @@
 # On HDFS, a clock that is set back lets a short copy of a log count alone
 
-Id: E22. Status: open.
+Id: E22. Status: fixed.
 
 Found by: a tester of [the fix of E21](bug-hdfs-upgrade-restart-passed-for-current.md), with real processes and Hadoop's own daemons.
 
-The case that the tester found is cured, and so are two narrower ones. One is left, for which the attempt failed.
+Three repairs narrowed it, and this page then called the rest incurable. [The cure](#the-cure) uses no clock.
 
-## What a user sees
+## What a user saw
 
 Acknowledged writes are gone with no error, and `refloat check` passes. It takes all of these:
 
@@ -16,8 +16,6 @@ Acknowledged writes are gone with no error, and `refloat check` passes. It takes
 4. The NameNode has no trace of that. It has itself restarted since, or another has taken over, or every DataNode has reported its blocks anew, or the clock was ahead for only a short while.
 5. No other copy can be read when the log is fenced, because their DataNodes are away. (Until [E50](bug-hdfs-rival-fences-took-two-old-copies.md) was fixed, a rival fence that held them was enough, which this page had missed.)
 6. The copy lacks only what the NameNode has no record of, which is the writer's last half second or so.
-
-To be safe, shut DataNodes down without `upgrade`. Their open copies then never count alone.
 
 ## How it showed
 
@@ -30,13 +28,13 @@ The fence took the first copy that passed, and did not wait for the others.
 
 By reading, there was a second way in: a writer that repeated the rename of a new segment stamped it with its own clock, which may be ahead.
 
-## What was fixed
+## The repairs that narrowed it
 
 A fence of a segment with three or more copies now waits until it has read two, or until every other DataNode has answered or failed to. No clock has a say in that.
 A repeated rename leaves the segment's time as it is.
 
 In `HdfsRestartTest`, `aCopyThatPassesForCurrentIsNotTakenAloneWhileOthersAnswer` found 4 entries of 20 without the fix, and `aRepeatedRenameDoesNotMakeASegmentSeemYounger` failed too.
-`aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay` shows what is left, and is marked as a known bug.
+`aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay` showed what was left.
 With the fix, the tester's script found 300 rows of 300.
 
 **Two copies.** The fence now waits for the other of two copies as well. `CopyQuorumTest` failed without that.
@@ -52,7 +50,7 @@ We also ran the tester's script with both sound DataNodes kept away for a minute
 **A record of the length.** The writer now has the NameNode [record how much is acknowledged](bug-two-old-disks-look-like-a-shorter-log.md), and a shorter copy is refused whatever the clocks say. That added the sixth condition.
 `HdfsRestartTest.soIsALoneOldCopyThatPassesForCurrent` failed without it. It is no cure, since a disk that drops its cache loses just that last moment.
 
-## What it cost
+## What those cost
 
 A recovery waits for the second quickest copy instead of the quickest, so one dead DataNode of three is still not waited for.
 If all others are silent, it waits until their calls time out, which is 3 s each and 10 s at most for a segment, and then settles for the one copy as before. These times were not measured.
@@ -68,12 +66,28 @@ But `oneCopyIsEnoughIfItsDataNodeHasNotRestarted` then failed with "too few soun
 Shards would stay offline until an operator came, after one DataNode of a segment with two copies died, or after the loss of one rack where Hadoop's default puts two of three copies.
 One common fault would so break a promise, to guard against five rare ones together. We undid it.
 
-## Why no other fix is left
+## The cure
 
-A fence must tell a DataNode that has run all along from one that was restarted for an upgrade. Both show the copy in the same state, and the only thing that their calls say of the process is its uptime.
-That is of use only beside the segment's age, and no monotonic clock is sure to have seen both the segment's birth and the fence: the writer is dead, and the NameNode and the fencing process may both be new.
+A fence must tell a DataNode that has run all along from one that was restarted for an upgrade. We had argued that this takes a clock, since a DataNode's *calls* say only its uptime.
+But the two histories do differ: its web port gives the millisecond at which its process started. That serves as a name, and needs no right clock.
 
-Two designs would do without a clock. Neither is a repair, and neither was built.
+- The writer asks each DataNode for that name once the pipeline stands, and records the names in the attribute `user.incarnations` before the first batch (`DataNodeIncarnations`).
+  If a DataNode restarts before it is asked, the pipeline is broken for good, so nothing was acknowledged from that segment.
+- A fence reads the copy, and then asks again. The copy counts alone only if the name is on record.
+- Where either could not ask, or an earlier build wrote the segment, the copy is doubtful. The fence waits for a second, and says how to accept a loss.
 
-- **Keep each DataNode's time of start with the segment, as a mere name.** Only its web port tells that. Every writer would have to reach that port on every DataNode, and segments would need a new format.
-- **Keep a witness on each DataNode:** an open block with no writer, which any restart leaves in another state. That is a new kind of file, which must be placed, renewed and cleared away, and open files hold up the retiring of a DataNode.
+The uptime, the segment's age and `NameNodeClock` are gone. The format of segments is the same, since older builds ignore the attribute.
+`aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay` lost its mark, and `oneCopyIsEnoughIfItsDataNodeHasNotRestarted` passes as before.
+
+It costs three requests to web ports and a call of the NameNode for each new segment, and saves a recovery four calls of the NameNode.
+A process now refuses to start if no DataNode of its scratch log answers there, since the loss of two copies would otherwise keep shards offline much later.
+
+| option | why not |
+|---|---|
+| Record each uptime with the segment | A restarted DataNode passes again once it has run for as long as before |
+| Use the other DataNodes' uptimes as the clock | DataNodes that were started together twice vouch for each other |
+| Use the NameNode's monotonic clock, and refuse after it restarts | A lost rack can take the active NameNode and two copies at once, and its shards would wait |
+| Keep an open block with no writer on each DataNode, which any restart leaves in another state | A new kind of file, which must be placed, renewed and cleared away |
+
+Two processes of one DataNode share a name only if its clock was set back and both started in the very same millisecond.
+A machine that is resumed from a snapshot with its memory is the same process, which is [K34](bug-two-old-disks-look-like-a-shorter-log.md).

@@ -27,4 +27,4 @@ Two more calls of the NameNode, and one of each DataNode, for each segment that 
 
 ## What is left
 
-If the NameNode's clock is also set back, and that leaves no trace, the copy can pass as before. That is [E22](bug-hdfs-clock-set-back-lets-a-short-copy-count.md).
+If the NameNode's clock is also set back, and that leaves no trace, the copy can pass as before. That is [E22](bug-hdfs-clock-set-back-lets-a-short-copy-count.md), whose fix replaced this one.

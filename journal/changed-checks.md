@@ -220,3 +220,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
 | `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md). The same assertions. The old input of rule 2 must now give no decision. Not yet reviewed |
 | The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |
+| `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Not yet reviewed. No fence reads a segment's time any more |

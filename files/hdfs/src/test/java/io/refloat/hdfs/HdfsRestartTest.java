@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hdfs.local.LocalDaemons;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
@@ -384,7 +383,6 @@ class HdfsRestartTest {
 
   /** The sound copies are out of reach, and nothing shows that the clock was set back. */
   @Test
-  @KnownBug(id = "E22", failsWith = "Expecting code to raise a throwable")
   void aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay() throws IOException {
     Crashed crashed = Crashed.inItsFirstSegment("clock-alone");
     List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
@@ -394,19 +392,28 @@ class HdfsRestartTest {
     } finally {
       hdfs.start(holders.subList(1, 3));
     }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** As a segment of an earlier release does not. */
+  @Test
+  void norIfTheSegmentDoesNotSayWhichProcessesTookIt() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("unnamed");
+    try (DFSClient client = hdfs.hadoopClient()) {
+      client.removeXAttr(crashed.file(), "user.incarnations");
+    }
+    List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
+    assertRefusedUntilTheseReturn(crashed, holders.subList(1, 3));
   }
 
   @Test
-  void aRepeatedRenameDoesNotMakeASegmentSeemYounger() throws IOException {
+  void aRepeatedRenameOfASegmentChangesNothing() throws IOException {
     TestLog log = new TestLog(hdfs, "repeated/log").write(1);
-    String file = log.files().getLast();
-    try (DFSClient client = hdfs.hadoopClient()) {
-      long made = client.getFileInfo(file).getModificationTime();
-      log.addLastSegmentAgain();
-      assertThat(client.getFileInfo(file).getModificationTime()).isEqualTo(made);
-    } finally {
-      log.crash();
-    }
+    List<String> files = log.files();
+    log.addLastSegmentAgain();
+    log.crash();
+    assertThat(log.files()).isEqualTo(files);
+    log.assertWholeOnceFenced(storage);
   }
 
   private static List<String> stopAllAndUpgradeTheFirstWithAnOldCopy(Crashed crashed)

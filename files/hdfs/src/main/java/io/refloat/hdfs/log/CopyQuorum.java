@@ -36,10 +36,7 @@ final class CopyQuorum {
     return !contested && (answers.containsValue(Found.CURRENT) || copies() >= 2 || isComplete());
   }
 
-  /**
-   * Whether the others need not be heard. A copy may only seem current, since that is judged by a
-   * wall clock, so a second is waited for.
-   */
+  /** Whether the others need not be heard. One current copy would do, and the second is slack. */
   synchronized boolean needsNoMore() {
     return answers.containsValue(Found.CURRENT) && copies() >= 2;
   }

@@ -90,7 +90,7 @@ public record LogDirectory(StoreRoot root, StoragePath name, long inode) {
   void add(SegmentFile segment) throws IOException {
     String place = path(State.OPEN) + "/" + segment.name();
     if (tree().rename(segment.path(), place) != HdfsTree.Renamed.DONE
-        && !tree().syncEditLogKeepingTime(place)) {
+        && !tree().syncEditLog(place)) {
       requireOpen();
       throw new StorageException(Reason.UNAVAILABLE, "a new segment of " + name + " has gone");
     }

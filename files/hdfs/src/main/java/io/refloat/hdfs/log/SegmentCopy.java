@@ -6,7 +6,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSUtilClient;
@@ -47,7 +46,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   enum Found {
     /**
      * A copy that is still being written. It lacks nothing if the same process has held it all
-     * along, which {@link #uptime} must show.
+     * along, which {@link DataNodeIncarnations} must show.
      */
     CURRENT,
     /** A copy that may be old, cut or damaged. */
@@ -217,18 +216,6 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
       throw e;
     }
     throw new IOException("it was still starting");
-  }
-
-  /** Of the DataNode's process, rounded down. */
-  Duration uptime() throws IOException {
-    ClientDatanodeProtocol dataNode =
-        DFSUtilClient.createClientDatanodeProtocolProxy(
-            node, tree.configuration(), timeoutMillis(), viaHostName());
-    try {
-      return Duration.ofSeconds(dataNode.getDatanodeInfo().getUptime());
-    } finally {
-      RPC.stopProxy(dataNode);
-    }
   }
 
   /** All that this DataNode has acknowledged, or -1 if it does not show the copy. */

@@ -56,6 +56,7 @@ final class SegmentPipeline {
     nodes = HdfsTree.pipelineOf(out);
     root.redundancy().require(nodes);
     stamp = askForStamp();
+    new DataNodeIncarnations(root.tree()).record(stagingPath, nodes);
   }
 
   /** A spare in the staging directory, which all its DataNodes have just synced. */

@@ -14,18 +14,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
-import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
@@ -73,14 +70,12 @@ public final class SegmentRecovery {
    */
   String recover(LogDirectory log, SegmentFile segment, long end)
       throws IOException, InterruptedException {
-    long start = environment.nanos();
     SegmentPipeline target = openSpare();
     boolean written = false;
     try {
-      OptionalLong begun = nanosWhenBegun(segment, target, start);
       turns.acquire();
       try {
-        target.fillAndClose(read(log, segment, end, target.stamp(), begun));
+        target.fillAndClose(read(log, segment, end, target.stamp()));
       } finally {
         turns.release();
       }
@@ -115,47 +110,7 @@ public final class SegmentRecovery {
     }
   }
 
-  /**
-   * When the segment was made, or earlier. Both files were stamped by the NameNode, so no two
-   * clocks are compared. If that one has been set back, and the NameNode has no trace of it, this
-   * is unknown or too late: see journal/bug-hdfs-clock-set-back-lets-a-short-copy-count.md.
-   */
-  private OptionalLong nanosWhenBegun(SegmentFile segment, SegmentPipeline spare, long beforeSpare)
-      throws IOException {
-    HdfsFileStatus old = tree.client().getFileInfo(segment.path());
-    HdfsFileStatus recent = tree.client().getFileInfo(spare.stagingPath());
-    if (old == null || recent == null) {
-      return OptionalLong.empty();
-    }
-    // Any user is told of the segment's own DataNodes.
-    var nodes = new ArrayList<>(tree.dataNodes(DatanodeReportType.ALL));
-    LocatedBlock block = tree.client().getLocatedBlocks(segment.path(), 0).getLastLocatedBlock();
-    if (block != null) {
-      nodes.addAll(List.of(block.getLocations()));
-    }
-    long millis =
-        NameNodeClock.withoutSetBack(recent.getModificationTime(), nodes)
-            - old.getModificationTime();
-    return millis < 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(beforeSpare - TimeUnit.MILLISECONDS.toNanos(millis));
-  }
-
-  /**
-   * A DataNode that was shut down for an upgrade takes its open copies up again as being written,
-   * at whatever length its disk has.
-   */
-  private boolean hasRunSince(OptionalLong begunNanos, SegmentCopy copy) {
-    try {
-      return begunNanos.isPresent()
-          && copy.uptime().compareTo(environment.since(begunNanos.getAsLong())) > 0;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private ByteBuffer read(
-      LogDirectory log, SegmentFile segment, long end, long stamp, OptionalLong begunNanos)
+  private ByteBuffer read(LogDirectory log, SegmentFile segment, long end, long stamp)
       throws IOException, InterruptedException {
     // Asked first, so that an operator who starts DataNodes before accepting gets their copies.
     boolean lossAccepted = log.isLossAccepted();
@@ -169,7 +124,7 @@ public final class SegmentRecovery {
     // HDFS may have moved the copies of a closed file anywhere.
     var quorum = new CopyQuorum(blocks.isUnderConstruction() ? segment.pipeline() : List.of());
     var chunks = new VerifiedChunks();
-    List<String> failures = readCopies(segment, blocks, stamp, begunNanos, quorum, chunks);
+    List<String> failures = readCopies(segment, blocks, stamp, quorum, chunks);
     // In this order, or an answer might count whose chunks were not seen.
     boolean reached = quorum.isReached();
     boolean complete = quorum.isComplete();
@@ -210,7 +165,6 @@ public final class SegmentRecovery {
       SegmentFile segment,
       LocatedBlocks blocks,
       long stamp,
-      OptionalLong begunNanos,
       CopyQuorum quorum,
       VerifiedChunks chunks)
       throws IOException, InterruptedException {
@@ -224,7 +178,8 @@ public final class SegmentRecovery {
             quorum.noteRival();
             throw e;
           }
-          if (found == Found.CURRENT && !hasRunSince(begunNanos, copy)) {
+          if (found == Found.CURRENT
+              && !new DataNodeIncarnations(tree).hasRunSinceItTook(segment, copy.node())) {
             found = Found.DOUBTFUL;
           }
           quorum.add(SegmentFile.tagOf(copy.node()), found);

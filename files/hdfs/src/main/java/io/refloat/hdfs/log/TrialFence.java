@@ -22,6 +22,11 @@ public record TrialFence(
     try {
       chain.persist(new LogBatch(0, List.of(new byte[0])).encode(), 0);
       SegmentFile written = scratch.list().segments().getLast();
+      if (new DataNodeIncarnations(root.tree()).recordedFor(written).isEmpty()) {
+        throw new IOException(
+            "no DataNode tells at /jmx on its web port when it started, which a fence must know"
+                + " where only one copy is left");
+      }
       if (new HdfsFence(scratch, recovery, environment).fence().end() != 1) {
         throw new IOException("the fence did not find the entry that was written");
       }

@@ -125,13 +125,6 @@ public record HdfsTree(
     return succeeds(() -> client.setTimes(path, System.currentTimeMillis(), -1));
   }
 
-  /** As {@link #syncEditLog}, for a file whose age is read from the NameNode's stamp on it. */
-  public boolean syncEditLogKeepingTime(String path) throws IOException {
-    Optional<HdfsFileStatus> file = stat(path);
-    return file.isPresent()
-        && succeeds(() -> client.setTimes(path, file.get().getModificationTime(), -1));
-  }
-
   /** A new file that goes on with other DataNodes when one fails. */
   public DFSOutputStream create(String path, long blockBytes) throws IOException {
     return create(fileClient, path, blockBytes);

@@ -1,9 +1,6 @@
 package io.refloat.hdfs.names;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -15,9 +12,6 @@ import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSUtil;
 import org.apache.hadoop.hdfs.DFSUtilClient;
-import org.apache.hadoop.hdfs.web.URLConnectionFactory;
-import org.apache.hadoop.security.UserGroupInformation;
-import org.apache.hadoop.security.authentication.client.AuthenticationException;
 
 /**
  * Refuses an HDFS that would close a dead writer's log by itself, which can lose writes. Only a
@@ -31,8 +25,6 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
   /** A directory. In the store's folder it excuses silence, and at HDFS's root nobody is asked. */
   public static final String RECORD = "/leases-never-expire";
 
-  private static final int TIMEOUT_MILLIS = 3_000;
-  private static final int MOST_ANSWER_BYTES = 64 << 10;
   private static final Pattern VALUE = Pattern.compile("<value>\\s*(\\d{1,18})\\s*</value>");
 
   /** The NameNode shows a value that it was given as an option too, but does not apply it. */
@@ -70,8 +62,8 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
             .resolve("/conf?name=" + SETTING);
     String answer;
     try {
-      answer = fetch(page);
-    } catch (IOException | AuthenticationException e) {
+      answer = WebPages.fetch(page, configuration);
+    } catch (IOException e) {
       throw unknown(page, e.toString());
     }
     Matcher value = VALUE.matcher(answer);
@@ -86,20 +78,6 @@ public record LeaseLimit(HdfsTree tree, URI address, String folder) {
     }
     if (!answer.contains(FROM_A_FILE)) {
       throw unknown(page, "it does not come from hdfs-site.xml");
-    }
-  }
-
-  private String fetch(URI page) throws IOException, AuthenticationException {
-    var connections =
-        URLConnectionFactory.newDefaultURLConnectionFactory(
-            TIMEOUT_MILLIS, TIMEOUT_MILLIS, tree.configuration());
-    try (InputStream in =
-        connections
-            .openConnection(page.toURL(), UserGroupInformation.isSecurityEnabled())
-            .getInputStream()) {
-      return new String(in.readNBytes(MOST_ANSWER_BYTES), UTF_8);
-    } finally {
-      connections.destroy();
     }
   }
 
