@@ -9,11 +9,14 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** The release eca08f7b, whose data every build reads. On HDFS its mark was 4, so none is 4. */
   public static final ClusterVersion OLDEST_STORED = new ClusterVersion(3);
 
-  /** Every cluster begins at this one, and goes on from it without stopping. */
+  /** From this one on, a cluster is upgraded without stopping. */
   public static final ClusterVersion ROLLING_UPGRADES = new ClusterVersion(5);
 
+  /** docs/upgrading.md lists what this adds. */
+  public static final ClusterVersion V6 = new ClusterVersion(6);
+
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = ROLLING_UPGRADES;
+  public static final ClusterVersion NEWEST = V6;
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;

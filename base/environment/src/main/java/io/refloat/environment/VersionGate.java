@@ -27,7 +27,7 @@ public final class VersionGate {
     return number == UNKNOWN ? Optional.empty() : Optional.of(new ClusterVersion(number));
   }
 
-  /** The same, or else the one at which every cluster begins. */
+  /** The same, or else the oldest at which a cluster can run. */
   public ClusterVersion activeAtLeast() {
     return active().orElse(ClusterVersion.ROLLING_UPGRADES);
   }

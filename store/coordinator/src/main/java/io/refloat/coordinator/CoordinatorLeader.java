@@ -79,7 +79,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       Runnable onEnd) {
     versions = new VersionSurvey(term, coordinators);
     this.stop = stop;
-    announcer = new VersionAnnouncer(term, versions);
+    announcer = new VersionAnnouncer(term, versions, settings.firstVersion());
     this.term = term;
     this.onEnd = onEnd;
     var detector = new FailureDetector(term.timeouts(), term.nanos());

@@ -1,6 +1,7 @@
 package io.refloat.coordinator;
 
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.Address;
@@ -14,6 +15,7 @@ import io.refloat.protocol.Address;
  * @param shortTailBytes each heir reads this much of a dead log itself; survivors split a longer
  *     one for them
  * @param trustClocks takes the time from the machines that are up, however few they are
+ * @param firstVersion the version at which a new cluster begins
  */
 public record CoordinatorSettings(
     String name,
@@ -24,7 +26,8 @@ public record CoordinatorSettings(
     long snapshotEvery,
     long shortTailBytes,
     BalancerSettings balancer,
-    boolean trustClocks) {
+    boolean trustClocks,
+    ClusterVersion firstVersion) {
 
   /** About one segment of a log. */
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
@@ -49,7 +52,8 @@ public record CoordinatorSettings(
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
         USUAL_SHORT_TAIL_BYTES,
         BalancerSettings.DEFAULT,
-        false);
+        false,
+        ClusterVersion.NEWEST);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
@@ -62,7 +66,8 @@ public record CoordinatorSettings(
         snapshotEvery,
         shortTailBytes,
         balancer,
-        trustClocks);
+        trustClocks,
+        firstVersion);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
@@ -75,17 +80,36 @@ public record CoordinatorSettings(
         snapshotEvery,
         shortTailBytes,
         balancer,
-        trustClocks);
+        trustClocks,
+        firstVersion);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, records, shortTailBytes, balancer, trustClocks);
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        records,
+        shortTailBytes,
+        balancer,
+        trustClocks,
+        firstVersion);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, bytes, balancer, trustClocks);
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        snapshotEvery,
+        bytes,
+        balancer,
+        trustClocks,
+        firstVersion);
   }
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
@@ -98,12 +122,36 @@ public record CoordinatorSettings(
         snapshotEvery,
         shortTailBytes,
         other,
-        trustClocks);
+        trustClocks,
+        firstVersion);
   }
 
   public CoordinatorSettings withTrustClocks(boolean trust) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trust);
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        snapshotEvery,
+        shortTailBytes,
+        balancer,
+        trust,
+        firstVersion);
+  }
+
+  public CoordinatorSettings withFirstVersion(ClusterVersion version) {
+    return new CoordinatorSettings(
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        snapshotEvery,
+        shortTailBytes,
+        balancer,
+        trustClocks,
+        version);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

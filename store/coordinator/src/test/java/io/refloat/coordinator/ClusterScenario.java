@@ -175,7 +175,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     checkSound(state);
     assertThat(state.tables()).extracting(TableState::name).containsExactly("t");
     assertThat(state.directives().drains()).isEmpty();
-    assertThat(state.version().active()).isEqualTo(ClusterVersion.ROLLING_UPGRADES);
+    assertThat(state.version().active()).isEqualTo(ClusterVersion.NEWEST);
     assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
     Map<String, String> layout = layout(state, "t");
     assertThat(layout).containsOnlyKeys("", "g", "p");

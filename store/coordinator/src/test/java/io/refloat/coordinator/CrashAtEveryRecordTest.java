@@ -25,6 +25,7 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.coordinator.world.StandIn;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
@@ -42,7 +43,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * the cases.
  */
 class CrashAtEveryRecordTest {
-  private static final VersionRange BUILD = VersionRange.of(5, 6);
+  private static final VersionRange BUILD = VersionRange.of(5, ClusterVersion.NEWEST.number() + 1);
 
   @ParameterizedTest
   @EnumSource(names = {"CANCEL", "S1_DIES"})

@@ -11,17 +11,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               5, c7de1486",
-    "BLOCK,              5, ca66ba06",
-    "SORTED_FILE,        5, 066fd1d9",
-    "DEDUP_TABLE,        5, e8264628",
-    "MANIFEST,           5, 9c999c05",
-    "LOCATOR,            5, 4d92a657",
-    "FRAMES,             5, cdf6962c",
-    "CATALOG_COMMAND,    5, 3d9955fe",
-    "CATALOG_SNAPSHOT,   5, 009c228e",
-    "PROCEDURE_LOG,      5, 69901d99",
-    "PROCEDURE_SNAPSHOT, 5, c5bb5baf",
+    "EDIT,               6, c7de1486",
+    "BLOCK,              6, ca66ba06",
+    "SORTED_FILE,        6, 066fd1d9",
+    "DEDUP_TABLE,        6, e8264628",
+    "MANIFEST,           6, 9c999c05",
+    "LOCATOR,            6, 4d92a657",
+    "FRAMES,             6, cdf6962c",
+    "CATALOG_COMMAND,    6, 3d9955fe",
+    "CATALOG_SNAPSHOT,   6, 009c228e",
+    "PROCEDURE_LOG,      6, 69901d99",
+    "PROCEDURE_SNAPSHOT, 6, c5bb5baf",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

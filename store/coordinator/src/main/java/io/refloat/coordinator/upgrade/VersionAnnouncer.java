@@ -12,12 +12,13 @@ import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.admin.UpgradeStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the recorded version on, once it is durable: to this process's gate, from which servers
  * hear it with each heartbeat, and to shared storage, which tells its own nodes.
  */
-public record VersionAnnouncer(Term term, VersionSurvey survey) {
+public record VersionAnnouncer(Term term, VersionSurvey survey, ClusterVersion firstVersion) {
   /** Comes first in a term, and returns why this build cannot lead the cluster, if so. */
   public Optional<String> begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     VersionRecord found = transaction.state().version();
@@ -26,19 +27,37 @@ public record VersionAnnouncer(Term term, VersionSurvey survey) {
     if (!gate.learn(active)) {
       return Optional.of(gate.supported().mismatch("this coordinator", active));
     }
-    if (active.isAfter(found.active())) {
+    if (found.equals(VersionRecord.NONE)) {
+      boolean isNew = transaction.state().counters().incarnation() == 0;
+      ClusterVersion first = isNew ? firstVersion : active;
       // A coordinator without versions that is still running stops at this record.
-      transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(active, true)));
+      transaction.change(new ClusterChange.VersionRecorded(new VersionRecord(first, true)));
     }
+    ClusterVersion recorded = transaction.state().version().active();
+    transaction.send(new Effect.Start(() -> passOn(recorded)));
     return Optional.empty();
+  }
+
+  /** Every term does this, since the one that founded the cluster may have ended too soon. */
+  private void passOn(ClusterVersion version) {
+    activate(version)
+        .exceptionally(
+            _ -> {
+              term.engine().post(it -> it.after(term.timeouts().heartbeat(), _ -> passOn(version)));
+              return null;
+            });
+  }
+
+  private CompletableFuture<@Nullable Void> activate(ClusterVersion version) {
+    term.network().version().learn(version);
+    return CompletableFuture.runAsync(
+        () -> term.storage().activate(version),
+        work -> term.environment().start("activate-version", work));
   }
 
   /** Goes on until every node that is up has heard. The others hear when they are back. */
   public void announce(ClusterVersion version) {
-    term.network().version().learn(version);
-    CompletableFuture.runAsync(
-            () -> term.storage().activate(version),
-            work -> term.environment().start("activate-version", work))
+    activate(version)
         .thenCompose(_ -> survey.take())
         .handle(
             (status, failure) ->

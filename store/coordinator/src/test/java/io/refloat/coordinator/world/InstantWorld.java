@@ -3,6 +3,7 @@ package io.refloat.coordinator.world;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
@@ -37,7 +38,8 @@ public final class InstantWorld implements Environment, Network {
   /** Otherwise a recovery is over before any waiting step has seen it. */
   public boolean fencesTakeAMoment;
 
-  private final VersionGate version = new VersionGate(VersionRange.of(5, 6));
+  private final VersionGate version =
+      new VersionGate(VersionRange.of(5, ClusterVersion.NEWEST.number() + 1));
   private final Map<Address, StandIn> servers = new HashMap<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
   private long nanos;

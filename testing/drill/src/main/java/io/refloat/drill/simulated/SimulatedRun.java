@@ -12,6 +12,8 @@ import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.simulation.SimulatedNode;
@@ -47,6 +49,8 @@ public final class SimulatedRun {
 
   /** Waiting for the coordinator's slow sweep costs as much as the rest, so few seeds do it. */
   private static final int SEEDS_PER_SWEEP = 16;
+
+  private static final int SEEDS_PER_OLD_CLUSTER = 3;
 
   /** So does a cut that outlasts the limit on an outage. */
   private static final int SEEDS_PER_CATALOG_CUT = 4;
@@ -104,24 +108,35 @@ public final class SimulatedRun {
 
   record Suffered(int faults, Stalker stalker) {}
 
-  private SimulatedRun(long seed, Simulation simulation, long heapBytes) {
+  private SimulatedRun(
+      long seed, Simulation simulation, long heapBytes, ClusterVersion firstVersion) {
     this.seed = seed;
     driver = simulation.driver();
     knobs = Knobs.draw(simulation.random());
     BalancerSettings balancer = Knobs.drawBalancer(new SplittableRandom(seed).split());
     log.info("Seed {} has {} and {}", seed, knobs, balancer);
-    store = new SimulatedStore(simulation, knobs, heapBytes, balancer);
+    store = new SimulatedStore(simulation, knobs, heapBytes, balancer, firstVersion);
     client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
   }
 
   /** Throws an {@link AssertionError} that names the seed and the first broken promise. */
   public static Result of(long seed) {
-    Ended<Tally> ended = simulate(seed, SimulatedStore.HEAP_BYTES, SimulatedRun::perform);
+    ClusterVersion firstVersion =
+        seed % SEEDS_PER_OLD_CLUSTER == 0
+            ? VersionRange.OF_THIS_BUILD.oldest()
+            : ClusterVersion.NEWEST;
+    Ended<Tally> ended =
+        simulate(seed, SimulatedStore.HEAP_BYTES, firstVersion, SimulatedRun::perform);
     return new Result(ended.value(), ended.digest());
   }
 
   static <T> Ended<T> simulate(long seed, long heapBytes, Script<T> script) {
+    return simulate(seed, heapBytes, ClusterVersion.NEWEST, script);
+  }
+
+  private static <T> Ended<T> simulate(
+      long seed, long heapBytes, ClusterVersion firstVersion, Script<T> script) {
     var value = new AtomicReference<T>();
     try (var bugs = new LoggedBugs()) {
       long digest =
@@ -129,7 +144,7 @@ public final class SimulatedRun {
               seed,
               world -> {
                 bugs.watch(world.driver());
-                value.set(script.perform(new SimulatedRun(seed, world, heapBytes)));
+                value.set(script.perform(new SimulatedRun(seed, world, heapBytes, firstVersion)));
               });
       return new Ended<>(Objects.requireNonNull(value.get()), digest);
     }

@@ -5,6 +5,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
@@ -33,6 +34,7 @@ final class SimulatedStore {
   private final Knobs knobs;
   private final long heapBytes;
   private final BalancerSettings balancer;
+  private final ClusterVersion firstVersion;
 
   SimulatedStore(Simulation simulation, Knobs knobs) {
     this(simulation, knobs, HEAP_BYTES);
@@ -43,6 +45,16 @@ final class SimulatedStore {
   }
 
   SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes, BalancerSettings balancer) {
+    this(simulation, knobs, heapBytes, balancer, ClusterVersion.NEWEST);
+  }
+
+  SimulatedStore(
+      Simulation simulation,
+      Knobs knobs,
+      long heapBytes,
+      BalancerSettings balancer,
+      ClusterVersion firstVersion) {
+    this.firstVersion = firstVersion;
     this.balancer = balancer;
     this.heapBytes = heapBytes;
     this.simulation = simulation;
@@ -103,6 +115,7 @@ final class SimulatedStore {
             .withTimeouts(knobs.timeouts())
             .withShortTailBytes(knobs.shortTailBytes())
             .withBalancer(balancer)
+            .withFirstVersion(firstVersion)
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
     // Nothing in the fault model may make one stop and wait for a human.
