@@ -65,6 +65,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [From a power cut to the last shard open](cold-start.md)
 - [A time that no single machine decides](cluster-time.md)
 - [One function decides the running time](anchored-clocks.md)
+- [A wall clock that was put forward is believed if another clock has run as far](carried-time.md)
 - [Raising a family's limits brings nothing back](raising-limits.md)
 - [What was hidden for its age never comes back](horizons.md)
 - [Rows that do not fit in one reply](wide-rows.md)
@@ -202,7 +203,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C73 | [A server whose link lost only large packets kept its shards](bug-link-that-loses-large-packets.md) | fixed |
 | C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | fixed |
 | C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | fixed |
-| C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
+| C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | fixed |
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | fixed |
 | C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | fixed |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | fixed |

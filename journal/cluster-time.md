@@ -121,6 +121,7 @@ A majority is one of the machines that were recorded, not of those that happen t
 | when | the time steps (`ClusterClock`) |
 |---|---|
 | At a cold start | forwards, at once, when a majority agrees. After 10 s without one every table serves on the recorded line, `status` says that the time is in doubt, and the step is made as soon as there is one |
+| After a suspension | forwards, at once, when a majority shows [a time that some monotonic clock has carried](carried-time.md) |
 | Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump. [A takeover does not begin that minute again](bug-takeovers-put-off-a-step.md) |
 | Before the cluster's first table | also when more machines back another time than ever backed this one |
 

@@ -35,6 +35,11 @@ public interface Environment {
   /** The monotonic clock. Only differences mean anything. */
   long nanos();
 
+  /** For how long the kernel has slept, as a laptop's does. {@link #nanos} leaves that out. */
+  default long sleptMicros() {
+    return 0;
+  }
+
   /** The wall clock, which may jump either way: for display and timestamps, never for safety. */
   long wallMicros();
 

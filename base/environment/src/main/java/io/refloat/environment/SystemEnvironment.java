@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** The real world. */
 final class SystemEnvironment implements Environment {
   private static final long MACHINE = bootId();
+  private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
 
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
 
@@ -36,6 +37,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long sleptMicros() {
+    return SLEEP.sleptMillis() * 1_000;
   }
 
   @Override

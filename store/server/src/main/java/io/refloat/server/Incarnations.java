@@ -4,6 +4,7 @@ import io.refloat.environment.Backoff;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.JoinReply;
@@ -117,6 +118,7 @@ final class Incarnations {
             .build();
     for (int failures = 1; ; failures++) {
       long sentNanos = environment.nanos();
+      long sentMicros = ProcessClocks.monotonicMicros(environment);
       try {
         // First, so that no coordinator of another cluster than its storage's can take it in.
         process.network().bindTo(process.storage().clusterId());
@@ -127,7 +129,7 @@ final class Incarnations {
                 .coordinator()
                 .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
                 .get();
-        process.witnesses().told(sentNanos, reply.getTime());
+        process.witnesses().told(sentMicros, reply.getTime());
         process.network().version().learn(new ClusterVersion(reply.getClusterVersion()));
         return reply.getIncarnation();
       } catch (ExecutionException | StorageException e) {

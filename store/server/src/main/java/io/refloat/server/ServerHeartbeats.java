@@ -7,6 +7,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -79,7 +80,7 @@ final class ServerHeartbeats {
     Duration overslept = Duration.ZERO;
     var untilAnchored = new Backoff(FIRST_PAUSE, timeouts.heartbeat());
     for (long beat = 1; !host.lifetime().isOver(); beat++) {
-      long sentNanos = environment.nanos();
+      long sentMicros = ProcessClocks.monotonicMicros(environment);
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
@@ -97,7 +98,7 @@ final class ServerHeartbeats {
           .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
           .thenAccept(
               reply -> {
-                witnesses.told(sentNanos, reply.getTime());
+                witnesses.told(sentMicros, reply.getTime());
                 isAnchorAwaited = reply.hasTime() && !request.getClock().hasOffset();
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");

@@ -29,6 +29,7 @@ public final class SimulatedNode implements Environment {
   private long wallOffsetMicros;
   private long missedNanos;
   private long leaptNanos;
+  private long sleptNanos;
   private int rate = 1;
   private long rateSetAtNanos;
   private long suspendedAt = -1;
@@ -96,6 +97,16 @@ public final class SimulatedNode implements Environment {
     }
   }
 
+  /** Ends a suspension as a kernel ends its own sleep: it knows at once how long that was. */
+  public void wakeFromSleep() {
+    long slept = scheduler.now() - suspendedAt;
+    missedNanos += slept;
+    sleptNanos += slept;
+    suspendedAt = -1;
+    jumpClock(Duration.ofNanos(slept));
+    resume();
+  }
+
   public void resume() {
     if (suspendedAt >= 0) {
       Duration missed = Duration.ofNanos(scheduler.now() - suspendedAt);
@@ -139,6 +150,11 @@ public final class SimulatedNode implements Environment {
   @Override
   public long nanos() {
     return monotonicOrigin + leaptNanos + ranNanos() + gainedNanos();
+  }
+
+  @Override
+  public long sleptMicros() {
+    return sleptNanos / 1_000;
   }
 
   @Override

@@ -27,8 +27,9 @@ public final class ProcessClocks {
     wallLeadMicros = environment.wallMicros() - steadySinceMicros;
   }
 
+  /** It runs on while the kernel sleeps, so a sleep is no more than a pause. */
   public static long monotonicMicros(Environment environment) {
-    return Math.floorDiv(environment.nanos(), 1_000);
+    return Math.floorDiv(environment.nanos(), 1_000) + environment.sleptMicros();
   }
 
   public long process() {

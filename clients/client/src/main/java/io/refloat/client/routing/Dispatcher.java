@@ -38,7 +38,7 @@ final class Dispatcher {
   private final CombiningLock turns;
   private final ServerBatchers links;
   private final Listener listener;
-  private final ServerClockReadings clocks = new ServerClockReadings();
+  private final ServerClockReadings clocks;
 
   Dispatcher(
       Network network,
@@ -51,6 +51,7 @@ final class Dispatcher {
     this.turns = turns;
     this.links = links;
     this.listener = listener;
+    clocks = new ServerClockReadings(environment);
   }
 
   /** Called in a turn. */
@@ -80,6 +81,7 @@ final class Dispatcher {
     long heardNanos = environment.nanos();
     ServerBatcher.Call call = sent.call;
     if (reply != null) {
+      clocks.heardClusterTime(reply.timeMicros());
       reply.clock().ifPresent(reading -> clocks.heard(call.link().server, reading, heardNanos));
     }
     turns.takeTogether(

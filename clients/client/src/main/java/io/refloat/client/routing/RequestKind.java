@@ -80,11 +80,16 @@ enum RequestKind {
    *
    * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
    * @param clock the server's, if a write asked for it
+   * @param timeMicros the cluster's time, or zero
    */
   record Reply(
-      List<Answer> answers, Progress progress, long nextAppendNanos, Optional<ClockReading> clock) {
+      List<Answer> answers,
+      Progress progress,
+      long nextAppendNanos,
+      Optional<ClockReading> clock,
+      long timeMicros) {
     Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {
-      this(answers, progress, nextAppendNanos, Optional.empty());
+      this(answers, progress, nextAppendNanos, Optional.empty(), 0);
     }
   }
 
@@ -136,6 +141,7 @@ enum RequestKind {
             .setFinishedBelow(batch.finishedBelow())
             .setAcceptsParts(true)
             .setOutstanding(batch.outstanding());
+    clocks.showTimeIn(request);
     // A change with a timeout of its own has a caller who may write again once that has passed.
     if (batch.attempts().stream()
         .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
@@ -160,7 +166,8 @@ enum RequestKind {
         answers(reply.getOutcomesList(), Outcome::getRefusal),
         reply.getProgress(),
         TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()),
-        reply.hasNow() ? Optional.of(reply.getNow()) : Optional.empty());
+        reply.hasNow() ? Optional.of(reply.getNow()) : Optional.empty(),
+        reply.getTimeMicros());
   }
 
   private static Reply replyOf(ReadReply reply) {

@@ -94,13 +94,17 @@ final class ClusterClock {
     if (reading.clocks().wall() != 0) {
       ballot.cast(reading, own.wall() - own.monotonic(), micros(validFor));
     }
+    LocalClock.State now = anchored.now();
     ClockReading.OwnAnchor its = reading.own();
     if (its != null && its.coldStarts() < vote.steps().coldStarts()) {
+      // It has carried the time through a cold start.
       Bounds shown =
           reading.offsetOf(its.offset().plus(reading.clocks().monotonic() + its.shift()));
-      if (shown.least() - vote.offset(anchored.now()) > limits.skew()) {
-        vote.claimed(shown.least(), reading.asked().least());
-      }
+      vote.carried().note(reading, shown.least());
+    } else if (now.isAnchored()
+        && reading.clocks().process() != 0
+        && reading.asked().least() >= now.evenSince()) {
+      vote.carried().note(reading, vote.offset(now));
     }
   }
 
@@ -118,7 +122,11 @@ final class ClusterClock {
     if (Math.abs(lead) <= limits.skew()) {
       // By its own running time, the vote does not depend on how long the call took.
       var asked = Bounds.exactly(now.monotonic() + lead);
-      vote(TimeWire.decode(node, report, asked), timeouts.clockSkew().minusNanos(lead * 1_000));
+      ClockReading reading = TimeWire.decode(node, report, asked);
+      vote(reading, timeouts.clockSkew().minusNanos(lead * 1_000));
+      if (report.getWallIsBorneOut()) {
+        vote.carried().note(reading, reading.wallOffset().least());
+      }
     }
     boolean agrees = Math.abs(lead) <= limits.agreement();
     if (!agrees && report.getMadeAfter().getProcess() == clocks.process()) {

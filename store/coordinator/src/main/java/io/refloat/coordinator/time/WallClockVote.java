@@ -6,7 +6,6 @@ import io.refloat.environment.TimeSteps;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +16,12 @@ import org.slf4j.LoggerFactory;
 final class WallClockVote {
   private static final Logger log = LoggerFactory.getLogger(WallClockVote.class);
 
-  /** The cluster's time, as an offset, by a server that slept through a cold start. */
-  private record Claim(long offset, long heardAt) {}
-
   private final ClockLimits limits;
   private final Electorate electorate;
+  private final CarriedTimes carried;
   private TimeSteps steps;
   private boolean inDoubt;
   private boolean disputed;
-  private @Nullable Claim claim;
 
   /** The most machines that have agreed with the present line. */
   private int backers = Integer.MAX_VALUE;
@@ -42,6 +38,7 @@ final class WallClockVote {
   WallClockVote(ClockLimits limits, Electorate electorate, TimeRecord record) {
     this.limits = limits;
     this.electorate = electorate;
+    carried = new CarriedTimes(limits);
     steps = record.steps();
     inDoubt = record.inDoubt();
   }
@@ -58,8 +55,8 @@ final class WallClockVote {
     return agreedMicros;
   }
 
-  void claimed(long offset, long heardAt) {
-    claim = new Claim(offset, heardAt);
+  CarriedTimes carried() {
+    return carried;
   }
 
   /** No server follows a former line any more. */
@@ -115,16 +112,19 @@ final class WallClockVote {
     steeredMicros = now.running();
     Optional<Consensus> found = Consensus.among(tally.offsets(), offset(now), limits.skew());
     long ahead = found.map(it -> it.offsetMicros() - offset(now)).orElse(Long.MAX_VALUE);
-    if (Math.abs(ahead) <= limits.skew()) {
+    Consensus most = found.filter(it -> electorate.isEnough(it, tally)).orElse(null);
+    boolean isBorneOut =
+        carried.bearOut(now, offset(now), ahead) && most != null && most.backers() > 1;
+    if (Math.abs(ahead) <= limits.skew() && !isBorneOut) {
       uphold(now, found.orElseThrow(), tally);
       return ahead;
     }
-    Consensus most = found.filter(it -> electorate.isEnough(it, tally)).orElse(null);
     if (most == null) {
       outvotedSinceMicros = now.running();
       catchUpWithMost(now, tally, stakes);
       dispute("The machines' wall clocks disagree, so expired cells are kept until most agree");
-    } else if (isConvincing(now, most, tally, stakes) && (ahead > 0 || !stakes.forbidStepBack())) {
+    } else if (isBorneOut
+        || (isConvincing(now, most, tally, stakes) && (ahead > 0 || !stakes.forbidStepBack()))) {
       step(now, ahead, stakes);
       backers = most.backers();
       inDoubt = false;
@@ -149,25 +149,18 @@ final class WallClockVote {
     long outvotedFor = now.running() - outvotedSinceMicros;
     boolean wasAGuess = stakes.isUnused() && most.backers() > backers;
     return (most.offsetMicros() > offset(now) && (inDoubt || wasAGuess))
-        || (outvotedFor >= limits.skew() && (wasAGuess || isNoJump(now, most, tally)))
+        || (outvotedFor >= limits.skew() && (wasAGuess || isNoJump(most, tally)))
         || outvotedFor >= limits.settling();
   }
 
   /**
-   * Each node knows how long its own wall clock has been steady, so a takeover puts nothing off. A
-   * monotonic clock that has carried the same time through a cold start proves as much.
+   * Each node knows how long its own wall clock has been steady, so a takeover puts nothing off.
    */
-  private boolean isNoJump(LocalClock.State now, Consensus most, Tally tally) {
-    boolean isSteady =
-        Consensus.among(tally.steady(), most.offsetMicros(), limits.skew())
-            .filter(it -> Math.abs(it.offsetMicros() - most.offsetMicros()) <= limits.skew())
-            .filter(it -> 2 * it.backers() > most.voters() && electorate.isEnough(it, tally))
-            .isPresent();
-    return isSteady
-        || (claim != null
-            && most.backers() > 1
-            && claim.heardAt() >= Math.max(now.evenSince(), now.monotonic() - limits.settling() / 2)
-            && Math.abs(claim.offset() - most.offsetMicros()) <= limits.lead());
+  private boolean isNoJump(Consensus most, Tally tally) {
+    return Consensus.among(tally.steady(), most.offsetMicros(), limits.skew())
+        .filter(it -> Math.abs(it.offsetMicros() - most.offsetMicros()) <= limits.skew())
+        .filter(it -> 2 * it.backers() > most.voters() && electorate.isEnough(it, tally))
+        .isPresent();
   }
 
   private void uphold(LocalClock.State now, Consensus most, Tally tally) {
@@ -191,7 +184,6 @@ final class WallClockVote {
           "The cluster's time steps by {} s, to most of its wall clocks", byMicros / 1_000_000);
     }
     steps = steps.after(byMicros).shortenedAt(now.running(), stakes.ages());
-    claim = null;
     outvotedSinceMicros = now.running();
     disputed = false;
     candidateMicros = 0;

@@ -7,6 +7,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.Bounds;
+import io.refloat.environment.clock.CarriedTime;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.ProcessClocks;
@@ -36,6 +37,10 @@ public final class ServerClock {
   private final RecordedTime recorded;
   private volatile Confirmed confirmed = new Confirmed(0, 0);
   private volatile boolean isOnlyMachine;
+
+  /** How far the wall clock was ahead when a client's clock bore it out, or 0. */
+  private volatile long borneOutMicros;
+
   private volatile Clocks coordinatorsClocks = Clocks.getDefaultInstance();
 
   // Guarded by this.
@@ -88,9 +93,12 @@ public final class ServerClock {
   /**
    * The timestamp for a new cell. A gap may yet be borne out, which would age a cell that was
    * stamped without it. So where one is no bar to stamping, it counts as far as the wall clock
-   * shows it.
+   * shows it. A wall clock that is {@linkplain #compareWith borne out} gives the stamp itself.
    */
   public long stampMicros() {
+    if (isWallBorneOut()) {
+      return environment.wallMicros();
+    }
     LocalClock.State now = anchored.now();
     long seen = instant(now, Math.max(now.running(), confirmedIn(now))).micros();
     return now.missed() == 0 || !mayStamp(now)
@@ -127,7 +135,10 @@ public final class ServerClock {
 
   public ClockReport report() {
     Clocks after = coordinatorsClocks;
-    return TimeWire.encode(anchored.ownReading()).toBuilder().setMadeAfter(after).build();
+    return TimeWire.encode(anchored.ownReading()).toBuilder()
+        .setMadeAfter(after)
+        .setWallIsBorneOut(isWallBorneOut())
+        .build();
   }
 
   /** Takes in a coordinator's answer, however late. False if it was of no use. */
@@ -159,6 +170,29 @@ public final class ServerClock {
 
   AnchoredClock anchored() {
     return anchored;
+  }
+
+  /**
+   * Takes in the {@link CarriedTime} of a client on another machine. Stamps that are ahead of the
+   * cluster's time expire nothing early, so they need not wait for a step.
+   */
+  void compareWith(long seenMicros, long elapsedMicros) {
+    long now = now().micros();
+    long ahead = environment.wallMicros() - now;
+    if (ahead > limits.skew()
+        && seenMicros - now <= limits.skew()
+        && now - seenMicros <= CarriedTime.memory(limits)
+        && CarriedTime.bearsOut(seenMicros + elapsedMicros - now, ahead, limits)) {
+      borneOutMicros = ahead;
+    }
+  }
+
+  /** Until that clock is set again, or the cluster's time catches up. */
+  private boolean isWallBorneOut() {
+    if (borneOutMicros != 0 && !CarriedTime.bearsOut(borneOutMicros, skewMicros(), limits)) {
+      borneOutMicros = 0;
+    }
+    return borneOutMicros != 0;
   }
 
   /** Lets cells expire up to a time that was decided, as an offset, after so many cold starts. */

@@ -81,8 +81,11 @@ public final class TimeChecks {
                 && timeLostSince(arrived) <= limits.agreement());
   }
 
-  /** A client can make the server ask, but never moves the time. */
+  /** A client can make the server ask, but never moves the time by its word alone. */
   public Check ofWrite(boolean limitsAge, WriteRequest request) {
+    if (request.getMachine() != machine) {
+      clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
+    }
     LocalClock.State arrived = clock.anchored().now();
     long lead = request.getWallMicros() - arrived.running() - arrived.steps().shiftMicros();
     int slot = Math.floorMod(request.getClientId(), CLIENTS_REMEMBERED);

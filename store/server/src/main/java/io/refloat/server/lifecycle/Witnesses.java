@@ -97,9 +97,9 @@ public final class Witnesses implements AutoCloseable {
     }
   }
 
-  /** Takes in the coordinator's answer to a call that was sent at {@code sentNanos}. */
-  public void told(long sentNanos, ClusterTime time) {
-    var asked = new Bounds(Math.floorDiv(sentNanos, 1_000), anchored.now().monotonic());
+  /** Takes in the coordinator's answer to a call that was sent at {@code sentMicros}. */
+  public void told(long sentMicros, ClusterTime time) {
+    var asked = new Bounds(sentMicros, anchored.now().monotonic());
     synchronized (this) {
       if (asked.least() < toldAt || !clock.adjust(time)) {
         return;

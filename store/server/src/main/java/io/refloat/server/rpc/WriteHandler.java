@@ -209,7 +209,7 @@ public final class WriteHandler {
 
     @Override
     public WriteReply reply(List<Outcome> answers, Progress progress) {
-      var reply = WriteReply.newBuilder();
+      var reply = WriteReply.newBuilder().setTimeMicros(host.clock().expiry().micros());
       if (request.hasSentAt()) {
         reply.setNow(transit.now());
       }

@@ -6,6 +6,8 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
@@ -14,7 +16,9 @@ import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -84,6 +88,30 @@ class AnchoredClocksTest {
         });
   }
 
+  /** Those of seed 9302016. The first client tells the cluster, for the sake of later ones. */
+  @Test
+  void soItDoesIfOnlyAClientHasRunOn() {
+    run(
+        2,
+        Storage.WITHOUT_CLOCKS,
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.put("r");
+          all.getFirst().cutPower();
+          all.getLast().processes().forEach(SimulatedNode::suspend);
+          cluster.sleep(ofSeconds(11));
+          all.getLast().processes().forEach(SimulatedNode::resume);
+          all.getFirst().start();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+
+          cluster.sleep(ofSeconds(2));
+          for (Machine machine : all) {
+            assertThat(machine.server().metrics().value("refloat_clock_skew_seconds"))
+                .isBetween(-0.5, 0.5);
+          }
+        });
+  }
+
   @Test
   void briefSuspensionsOfEitherOfTwoMachinesDoNotAddUp() {
     for (int machine : List.of(0, 1)) {
@@ -97,7 +125,6 @@ class AnchoredClocksTest {
   }
 
   @Test
-  @KnownBug(id = "C91", failsWith = "but was: -")
   void norDoBrieferOnesIfOnlyOneRunsOn() {
     staysTrueAfterSuspensions(Storage.WITHOUT_CLOCKS, 1, ofMillis(200));
   }
@@ -113,9 +140,43 @@ class AnchoredClocksTest {
     expiresNothingEarlyOnTheLastMachine(Storage.ON_OTHER_MACHINES);
   }
 
-  /** As on a laptop that sleeps, or on virtual machines of one host. */
   @Test
-  @KnownBug(id = "C44", failsWith = "expected: 0L but was: -")
+  void aLaptopThatSleptWithItsClientGivesTrueTimestampsAndExpiresCellsAtOnce() {
+    wakesWithItsClient(SimulatedNode::wakeFromSleep, Duration.ZERO);
+  }
+
+  /** Every process sees just what it sees in a short jump of the wall clock. */
+  @Test
+  @KnownBug(id = "C44", failsWith = "[seconds behind]")
+  void soDoesAVirtualMachineThatWasStoppedWithItsClient() {
+    wakesWithItsClient(SimulatedNode::resume, ofSeconds(30));
+  }
+
+  private static void wakesWithItsClient(Consumer<SimulatedNode> wake, Duration thenWait) {
+    run(
+        1,
+        Storage.ON_THE_SAME_MACHINES,
+        cluster -> {
+          Machine only = cluster.machines.all.getFirst();
+          var all = new ArrayList<>(only.processes());
+          all.add(cluster.simulation.node(only.toString()));
+          Table table = cluster.machines.clientOn(all.getLast()).table("t");
+          table.write(RowChange.of("old").put("f", "q", "v"));
+          all.forEach(SimulatedNode::suspend);
+          cluster.sleep(ofMinutes(10));
+          all.forEach(wake);
+          cluster.sleep(thenWait);
+
+          long sent = cluster.simulation.driver().wallMicros();
+          table.write(RowChange.of("new").put("f", "q", "v"));
+          long stamp = table.get("new").orElseThrow().cells().getFirst().timestampMicros();
+          assertThat((sent - stamp) / 1_000_000).as("seconds behind").isZero();
+          assertThat(table.get("old")).isEmpty();
+        });
+  }
+
+  /** As on virtual machines of one host. Only its client has run on. */
+  @Test
   void aClusterThatWasSuspendedAsAWholeWakesToTrueTimestamps() {
     run(
         1,

@@ -11,6 +11,7 @@ import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -48,20 +49,60 @@ class ClocksOfRequestsTest {
 
   @Test
   void aClientThatWasSuspendedWithItsServerVouchesForNothing() {
-    stampsRightAfterASuspension(AGE, "machine-3", ofSeconds(45));
+    stampsRightAfterASuspension(AGE, "machine-3", ofSeconds(45), true);
+  }
+
+  /** Two virtual machines of one host. Nothing that reaches the server shows the suspension. */
+  @Test
+  @KnownBug(id = "C44", failsWith = "to be between")
+  void norDoesOneOnAnotherMachineThatWasSuspendedForJustAsLong() {
+    stampsRightAfterASuspension(AGE, "client", ofSeconds(45), true);
   }
 
   @Test
   void aClientElsewhereShowsEvenABriefSuspension() {
-    stampsRightAfterASuspension(AGE, "client", ofMillis(300));
+    stampsRightAfterASuspension(AGE, "client", ofMillis(300), false);
   }
 
   @Test
   void itShowsALongOneToATableWithNoLimitOnAgeToo() {
-    stampsRightAfterASuspension(Duration.ZERO, "client", ofSeconds(45));
+    stampsRightAfterASuspension(Duration.ZERO, "client", ofSeconds(45), false);
   }
 
-  private static void stampsRightAfterASuspension(Duration age, String host, Duration length) {
+  @Test
+  void aClientWhoseClockHasLeaptBearsOutNoWallClockThatIsWrongByAnotherAmount() {
+    run(
+        AGE,
+        cluster -> {
+          SimulatedNode client = cluster.simulation.node("client");
+          Table table = cluster.machines.clientOn(client).table("t");
+          millisBehind(cluster, table);
+          client.leap(ofHours(2));
+          assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
+
+          cluster.setClocks(ofHours(1));
+          assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
+        });
+  }
+
+  @Test
+  void norDoesOneWhoseWallClockJumpsWithAllOthers() {
+    run(
+        AGE,
+        cluster -> {
+          SimulatedNode client = cluster.simulation.node("client");
+          Table table = cluster.machines.clientOn(client).table("t");
+          millisBehind(cluster, table);
+          client.jumpClock(ofHours(2));
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
+        });
+  }
+
+  private static void stampsRightAfterASuspension(
+      Duration age, String host, Duration length, boolean withClient) {
     run(
         age,
         cluster -> {
@@ -72,9 +113,7 @@ class ClocksOfRequestsTest {
           millisBehind(cluster, table);
           cluster.machines.all.forEach(Machine::killCoordinator);
           List<SimulatedNode> stopped =
-              host.equals(owner.toString())
-                  ? List.of(owner.server(), client)
-                  : List.of(owner.server());
+              withClient ? List.of(owner.server(), client) : List.of(owner.server());
           stopped.forEach(SimulatedNode::suspend);
           cluster.sleep(length);
           stopped.forEach(SimulatedNode::resume);

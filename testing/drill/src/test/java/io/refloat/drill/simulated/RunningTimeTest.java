@@ -1661,12 +1661,7 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C44", failsWith = "expected: 0L but was: -")
   void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
-    givesTrueTimestampsOnWakingAlone();
-  }
-
-  final void givesTrueTimestampsOnWakingAlone() {
     run(
         3,
         ofSeconds(40),

@@ -18,14 +18,10 @@ class RunningTimeWithFileNodesTest extends RunningTimeTest {
     return storage;
   }
 
-  /** This is a known bug only where storage shows no clocks. */
-  @Test
-  @Override
-  void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
-    givesTrueTimestampsOnWakingAlone();
-  }
-
-  /** So is this. The file service answers only while it has nodes on other machines. */
+  /**
+   * This is a known bug only where storage shows no clocks. The file service answers only while it
+   * has nodes on other machines.
+   */
   @Test
   void theLastServerServesWithNoCoordinatorByTheClocksOfFileNodes() {
     storage = Machines.Storage.ON_OTHER_MACHINES;
