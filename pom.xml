@@ -27,6 +27,8 @@
     <module>files/hdfs</module>
     <module>store/procedure</module>
     <module>store/shard</module>
+    <module>store/backup</module>
+    <module>files/s3</module>
     <module>clients/client</module>
     <module>store/coordinator</module>
     <module>store/server</module>
@@ -122,6 +124,11 @@
       <dependency>
         <groupId>io.refloat</groupId>
         <artifactId>refloat-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.refloat</groupId>
+        <artifactId>refloat-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

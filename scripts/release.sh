@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by ./dev, after build.sh.
 
-# Prints the archive's path. Beside it go the -gateway, -hdfs and -ycsb archives, to be unpacked over it by
+# Prints the archive's path. Beside it go the -gateway, -hdfs, -s3 and -ycsb archives, to be unpacked over it by
 # those who want them.
 make_release() {
   local build name module
@@ -14,7 +14,7 @@ make_release() {
   gather_release "$build" "$staging/$name"
   tar -czf "$staging/archive" -C "$staging" "$name"
   mv "$staging/archive" "$root/target/$name.tar.gz"
-  for module in gateway hdfs ycsb; do
+  for module in gateway hdfs s3 ycsb; do
     "$root/scripts/build-add-on" $module "$build/lib-$module" || exit 1
     cp -R "$build/lib-$module" "$staging/$name"
     tar -cf "$root/target/$name-$module.tar" -C "$staging" "$name/lib-$module"

@@ -119,7 +119,7 @@ test_everything() {
   fi
   check_planted
   # It mostly waits for downloads, so the build goes on beside it.
-  if [[ ${suite:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients; fi &
+  if [[ ${suite:-rest} =~ rest|static ]]; then scripts/install-bigtable-clients && scripts/install-s3-server; fi &
   installing=$!
   maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing

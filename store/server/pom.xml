@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>io.refloat</groupId>
+      <artifactId>refloat-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
       <artifactId>refloat-simulation</artifactId>
       <scope>test</scope>
     </dependency>

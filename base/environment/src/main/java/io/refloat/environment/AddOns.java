@@ -15,8 +15,8 @@ import java.util.ServiceLoader;
 
 /**
  * The modules that bring another project's jars, and are kept off the common class path: {@code
- * gateway}, {@code hdfs} and {@code ycsb}. Each has a folder {@code lib-NAME} in the one that the
- * launcher names.
+ * gateway}, {@code hdfs}, {@code s3} and {@code ycsb}. Each has a folder {@code lib-NAME} in the
+ * one that the launcher names.
  */
 public final class AddOns {
   /** The system property that names that folder. */

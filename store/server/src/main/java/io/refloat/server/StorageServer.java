@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.backup.FileCopier;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
@@ -40,6 +41,7 @@ public final class StorageServer implements AutoCloseable {
     new DataService(this::desk, time, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
+    new FileCopier(process.storage(), environment).addTo(routes);
     NodeVersions.addTo(routes, process.network().version());
     listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Throttle;
 import io.refloat.fileservice.catalog.state.RepairPolicy;
 import io.refloat.protocol.files.RepairSettings;
 import java.time.Duration;

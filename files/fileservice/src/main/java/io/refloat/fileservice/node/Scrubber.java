@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Throttle;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
-package io.refloat.fileservice.node;
+package io.refloat.environment;
 
-import io.refloat.environment.Environment;
 import java.time.Duration;
 
 /**
@@ -8,13 +7,13 @@ import java.time.Duration;
  * nothing up. After a rest it begins at a third of its rate, and reaches all of it once it has been
  * busy for {@code ramp}. Thread-safe.
  */
-final class Throttle {
+public final class Throttle {
   private final Environment environment;
   private final long rampNanos;
   private long freeAtNanos;
   private long coldNanos;
 
-  Throttle(Environment environment, Duration ramp) {
+  public Throttle(Environment environment, Duration ramp) {
     this.environment = environment;
     this.rampNanos = ramp.toNanos();
     this.freeAtNanos = environment.nanos();
@@ -22,15 +21,15 @@ final class Throttle {
   }
 
   /** What some bytes cost at a rate. */
-  static double nanosFor(long bytes, long bytesPerSecond) {
+  public static double nanosFor(long bytes, long bytesPerSecond) {
     return bytes * 1e9 / bytesPerSecond;
   }
 
   /** Waits until earlier work has been paid for. An interrupt ends the wait, and stays set. */
-  void pay(double nanos) {
+  public void pay(double nanos) {
     Duration wait = reserve(nanos);
     try {
-      if (wait.isPositive()) {
+      if (!wait.isZero()) {
         environment.sleep(wait);
       }
     } catch (InterruptedException e) {

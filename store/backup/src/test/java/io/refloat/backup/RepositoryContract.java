@@ -1,0 +1,254 @@
+package io.refloat.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.backup.BackupRepository.Entry;
+import io.refloat.backup.BackupRepository.State;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.backup.BackupFile;
+import io.refloat.protocol.backup.BackupHeader;
+import io.refloat.protocol.backup.BackupManifest;
+import io.refloat.protocol.backup.CopyFilesRequest;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.MemoryStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What holds for backups in every kind of place. */
+public abstract class RepositoryContract {
+  private static final BackupHeader HEADER = BackupHeader.newBuilder().setTable("t").build();
+
+  private final Environment environment = Environment.system();
+  private final SharedStorage storage = new MemoryStorage(environment).connect(environment);
+  private final FileCopier copier = new FileCopier(storage, environment);
+  private final Random random = new Random(1);
+  private long bytesPerSecond = Long.MAX_VALUE;
+  private int attempts;
+  private String where;
+  private BackupRepository repository;
+
+  /** A new, empty one for each call. */
+  protected abstract String newPlace() throws IOException;
+
+  @BeforeEach
+  public final void open() throws IOException {
+    where = newPlace();
+    repository = new BackupLocation(where).open();
+  }
+
+  @AfterEach
+  public final void close() throws IOException {
+    repository.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20, 8 << 20, (17 << 20) + 5})
+  public final void aFileComesBackAsItWas(int bytes) throws IOException {
+    BackupId id = backUp("monday", stored("sorted/1/1", bytes));
+
+    restore(id, 0, "sorted/2/1");
+    restore(id, 0, "sorted/2/1");
+
+    assertThat(contents("sorted/2/1")).isEqualTo(contents("sorted/1/1"));
+    assertThat(repository.verify(repository.find("monday").id(), _ -> {})).isEmpty();
+  }
+
+  @Test
+  public final void aSecondBackupSharesFilesWhichOutliveTheFirst() throws IOException {
+    BackupId first = backUp("monday", stored("sorted/1/1", 100), stored("sorted/1/2", 100));
+    BackupId second = backUp("tuesday", fileOf(first, 0), stored("sorted/1/3", 100));
+    assertThat(storedFiles()).hasSize(3);
+
+    repository.delete("monday");
+    assertThat(repository.prune()).isEqualTo(1);
+    assertThat(repository.verify(second, _ -> {})).isEmpty();
+
+    repository.delete("tuesday");
+    assertThat(repository.prune()).isEqualTo(2);
+    assertThat(storedFiles()).isEmpty();
+    assertThat(repository.list()).isEmpty();
+  }
+
+  @Test
+  public final void anotherFileOfTheSamePathAndSizeIsNotTakenForTheEarlierOne() throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    storage.delete(new StoragePath("sorted/1/1"));
+    stored("sorted/1/1", 100);
+
+    restore(backUp("tuesday", earlier), 0, "sorted/2/1");
+
+    assertThat(contents("sorted/2/1")).isEqualTo(contents("sorted/1/1"));
+  }
+
+  @Test
+  public final void aFileThatHasGoneIsNamedAndCopiedAgain() throws IOException {
+    BackupId first = backUp("monday", stored("sorted/1/1", 100));
+    repository.objects().store().delete(fileOf(first, 0).getKey());
+
+    assertThat(repository.verify(first, _ -> {})).singleElement().asString().contains("missing");
+    assertThat(repository.verify(backUp("tuesday", fileOf(first, 0)), _ -> {})).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  public final void aDamagedFileIsNamedAndNotRestored(boolean cutShort) throws IOException {
+    BackupId id = backUp("monday", stored("sorted/1/1", 5_000));
+    rewrite(fileOf(id, 0).getKey(), cutShort ? it -> Arrays.copyOf(it, 99) : this::withOneBitWrong);
+
+    assertThat(repository.verify(id, _ -> {})).singleElement().asString().contains("is damaged");
+    assertThatThrownBy(() -> restore(id, 0, "sorted/2/1"))
+        .hasMessageContainingAll("FAILED_PRECONDITION", "is damaged");
+    assertThat(storage.list("sorted/2/", "", 1)).isEmpty();
+  }
+
+  @Test
+  public final void aDamagedManifestOrHeaderIsNamedAndLetsNothingBePruned() throws IOException {
+    BackupId id = backUp("monday", stored("sorted/1/1", 100));
+
+    rewrite(id.manifestKey(), this::withOneBitWrong);
+    assertThatThrownBy(() -> repository.manifest(id)).hasMessageContaining("is damaged");
+    assertThatThrownBy(repository::prune).hasMessageContaining("is damaged");
+    assertThat(repository.latestLike(HEADER)).isEmpty();
+
+    rewrite(id.headerKey(), this::withOneBitWrong);
+    assertThat(repository.list()).extracting(Entry::state).containsExactly(State.DAMAGED);
+    assertThat(storedFiles()).hasSize(1);
+  }
+
+  @Test
+  public final void nothingIsPrunedFromUnderABackupThatIsRunning() throws IOException {
+    BackupFile shared = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    BackupId running = begin("tuesday");
+    BackupManifest manifest = copy(running, shared);
+    assertThatThrownBy(() -> repository.find("tuesday")).hasMessageContaining("unfinished");
+
+    repository.delete("monday");
+    assertThatThrownBy(repository::prune).hasMessageContaining("'tuesday' is unfinished");
+
+    repository.finish(running, manifest);
+    assertThat(repository.verify(running, _ -> {})).isEmpty();
+  }
+
+  @Test
+  public final void aBackupThatWasDeletedWhileItRanCannotFinish() throws IOException {
+    BackupId running = begin("monday");
+    BackupManifest manifest = copy(running, stored("sorted/1/1", 100));
+    repository.delete("monday");
+
+    assertThatThrownBy(() -> repository.finish(running, manifest)).hasMessageContaining("deleted");
+    assertThat(repository.list()).isEmpty();
+  }
+
+  @Test
+  public final void aNameIsNeverOverwritten() throws IOException {
+    BackupId first = backUp("monday");
+    backUp("monday.2");
+
+    assertThatThrownBy(() -> begin("monday")).hasMessageContaining("already exists");
+    assertThat(repository.find("monday").id()).isEqualTo(first);
+    assertThat(repository.list()).hasSize(2);
+  }
+
+  @Test
+  public final void aServerThatSeesAnotherPlaceCopiesNothing() throws IOException {
+    BackupId id = begin("monday");
+    where = newPlace();
+
+    assertThatThrownBy(() -> copy(id, stored("sorted/1/1", 100)))
+        .hasMessageContainingAll("FAILED_PRECONDITION", "same place");
+  }
+
+  @Test
+  public final void copyingKeepsToItsPace() throws IOException {
+    bytesPerSecond = 10 << 20;
+    BackupFile file = stored("sorted/1/1", 4 << 20);
+    long start = environment.nanos();
+
+    backUp("monday", file);
+
+    assertThat(environment.since(start)).isGreaterThan(Duration.ofMillis(290));
+  }
+
+  private BackupId begin(String name) throws IOException {
+    var id = new BackupId(name, "%032x".formatted(++attempts));
+    repository.begin(id, HEADER);
+    return id;
+  }
+
+  private BackupId backUp(String name, BackupFile... files) throws IOException {
+    BackupId id = begin(name);
+    repository.finish(id, copy(id, files));
+    return id;
+  }
+
+  private BackupManifest copy(BackupId id, BackupFile... files) {
+    var reply = copier.copy(request(id).addAllFiles(List.of(files)).build());
+    return BackupManifest.newBuilder().addAllFiles(reply.getFilesList()).build();
+  }
+
+  private void restore(BackupId id, int index, String path) throws IOException {
+    BackupFile.Builder file = fileOf(id, index).toBuilder().setPath(path);
+    copier.copy(request(id).setRestore(true).addFiles(file).build());
+  }
+
+  private CopyFilesRequest.Builder request(BackupId id) {
+    return CopyFilesRequest.newBuilder()
+        .setWhere(where)
+        .setName(id.name())
+        .setId(id.attempt())
+        .setBytesPerSecond(bytesPerSecond);
+  }
+
+  private BackupFile fileOf(BackupId id, int index) throws IOException {
+    return repository.manifest(id).getFiles(index);
+  }
+
+  private List<String> storedFiles() throws IOException {
+    return repository.objects().store().list(BackupId.FILES);
+  }
+
+  private BackupFile stored(String path, int length) {
+    var bytes = new byte[length];
+    random.nextBytes(bytes);
+    try (FileWriter writer = storage.createFile(new StoragePath(path))) {
+      writer.write(ByteBuffer.wrap(bytes));
+      writer.commit();
+    }
+    return BackupFile.newBuilder().setPath(path).setBytes(length).build();
+  }
+
+  private ByteBuffer contents(String path) {
+    FileReader reader = storage.openFile(new StoragePath(path));
+    return reader.read(0, (int) reader.length());
+  }
+
+  private byte[] withOneBitWrong(byte[] bytes) {
+    bytes[random.nextInt(bytes.length)] ^= 1;
+    return bytes;
+  }
+
+  private void rewrite(String key, UnaryOperator<byte[]> change) throws IOException {
+    ObjectStore store = repository.objects().store();
+    try (InputStream in = store.open(key);
+        ObjectStore.Upload out = store.create(key)) {
+      byte[] bytes = change.apply(in.readAllBytes());
+      out.write(bytes, 0, bytes.length);
+      out.commit();
+    }
+  }
+}
