@@ -51,11 +51,31 @@ After the cut of 1.76 s, six connections were replaced between 2.5 and 2.9 s. A 
 
 So 7.7 s fits either a server that stayed unheard and was evicted by the new coordinator, or a connection that reached the step at 6.8 s. We cannot tell which it was.
 
-## What could be done
+## The options
 
 | option | measured on the bare sockets |
 |---|---|
 | `TCP_THIN_LINEAR_TIMEOUTS` | No change. |
 | `TCP_RTO_MIN_US` of 20 ms, set after connecting | Nearly the same steps: 1.6 and 3.2 s. |
 | `TCP_RTO_MAX_MS` of 1 s, on kernels that have it | Cuts of 1.7, 3.0 and 3.5 s cost 2.7, 3.7 and 3.7 s. Still up to a second too much. |
-| Trying a new connection every 100 ms or so while a peer is silent, and switching at its first answer | Not built. Only this can meet the stall and half a second. It needs a limit, for [eager searches once made starvation worse](relay.md#a-first-version-that-made-starvation-worse). |
+| Trying a new connection every 100 ms or so while a peer is silent, and switching at its first answer | **Chosen.** Only this can meet the stall and half a second. It needs a limit, for [eager searches once made starvation worse](relay.md#a-first-version-that-made-starvation-worse). |
+
+## What was built
+
+When a ping has been unanswered for 50 ms, `CutWatch` makes bare TCP connections to the peer, one after another, each with a new socket and so with no backoff. The peer's kernel accepts one however busy or paused the process is.
+If the first succeeds, no packets are being lost, and nothing more is done. That is the limit that eager searches lacked: a starved peer is asked for no handshake.
+If some fail and then one succeeds, a cut has just ended. The old connection and a new one are both pinged, and the first to answer is kept.
+
+Merely hearing the old one would not do, since each direction backs off by itself.
+
+Single runs on four cores of a busy machine, with nothing else changed:
+
+| case | stall, s | longest wait before, s | after, s |
+|---|---|---|---|
+| `rack-cut` | 1.53-1.56 | 2.28 | 2.43, 2.00 |
+| `leaders-cut` | 1.53 | 2.12 | 2.10 |
+| `rack-cut` | 1.76-1.79 | 3.55 (above) | 3.15, with an eviction |
+| `leaders-cut` | 1.77 | 3.52 (above) | 2.71, with a takeover |
+
+So it gains nothing at 1.5 s, which ends just before a step of the ladder, and 0.4 to 0.8 s just after one. That is less than we had expected. The 15 connections of one run were replaced from 60 to 580 ms after the cut,
+on cores that the backlog saturated. And a cut of 1.8 s, on top of the time since the last heartbeat, is 2 s of silence.

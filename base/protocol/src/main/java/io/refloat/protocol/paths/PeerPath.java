@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * process's own pauses do not count. A little of it brings a ping, and more a search for another
  * way. The connection is replaced only when another has answered twice while it stayed silent.
  *
+ * <p>A connection that has been through {@linkplain CutWatch a cut} is replaced as soon as that
+ * ends, unless it answers before a new one does.
+ *
  * <p>A refused connection is silence too, since a firewall may reject what it could have dropped.
  *
  * <p>Silence mostly means a busy machine, and pings and new connections would make that busier. So
@@ -117,6 +120,7 @@ final class PeerPath extends Channel {
     PeerChannel channel = channel();
     boolean wanted = channel.takeWanted();
     boolean pingDue;
+    boolean firstPing;
     boolean searchDue;
     boolean lasting;
     long signs;
@@ -131,7 +135,8 @@ final class PeerPath extends Channel {
       double usualTicks = channel.cannotConnect() ? 0 : Math.max(slowness, commonSlowness);
       double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_OF_PATIENCE);
       pingDue = silentTicks >= TICKS_UNTIL_PING + (int) patience && ping.isDone();
-      pingedAtTicks = pingDue && pingedAtTicks == 0 ? silentTicks : pingedAtTicks;
+      firstPing = pingDue && pingedAtTicks == 0;
+      pingedAtTicks = firstPing ? silentTicks : pingedAtTicks;
       searchDue = pingedAtTicks > 0 && beginsSearch(patience);
       lasting = silentTicks >= TICKS_UNTIL_LASTING;
     }
@@ -139,6 +144,10 @@ final class PeerPath extends Channel {
       CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
       synchronized (this) {
         ping = sent;
+      }
+      if (firstPing && !channel.isRelayed()) {
+        Runnable watch = () -> paths.start("watch-cut", () -> reconnectAfterCut(channel, signs));
+        sent.thenRun(paths.environment.after(paths.roundTrips(), watch)::cancel);
       }
     }
     if (searchDue) {
@@ -170,6 +179,27 @@ final class PeerPath extends Channel {
       searchedAtTicks = 0;
     }
     return heard;
+  }
+
+  /** Hearing the old one is not enough: each direction of a connection backs off by itself. */
+  private void reconnectAfterCut(PeerChannel old, long signs) {
+    try {
+      if (!CutWatch.awaitEnd(paths, address, () -> isStillSilent(old, signs)) || !isInUse(old)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      return;
+    }
+    CompletableFuture<Echo> overTheOld = old.ping(paths.timeouts.call());
+    PeerChannel fresh = paths.direct(address);
+    if (fresh.ping(paths.timeouts.call()).join().cameBack()
+        && !overTheOld.getNow(Echo.NONE).cameBack()
+        && replace(old, fresh)) {
+      log.info("{} was cut off, and is now reached through a new connection", address);
+      old.close();
+    } else {
+      fresh.close();
+    }
   }
 
   /**

@@ -185,6 +185,11 @@ public final class PeerPaths implements AutoCloseable {
     return tick().multipliedBy(2);
   }
 
+  /** Several round trips on any network that a cluster spans. */
+  Duration roundTrips() {
+    return tick().dividedBy(5);
+  }
+
   private void tickUntilClosed() {
     try {
       while (!closed) {

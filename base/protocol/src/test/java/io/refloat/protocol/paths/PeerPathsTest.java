@@ -1,5 +1,8 @@
 package io.refloat.protocol.paths;
 
+import java.net.SocketTimeoutException;
+import java.net.Socket;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -58,6 +61,7 @@ class PeerPathsTest {
   private final List<AutoCloseable> toClose = new ArrayList<>();
   private final Set<Address> cut = ConcurrentHashMap.newKeySet();
   private final Set<Address> rejecting = ConcurrentHashMap.newKeySet();
+  private final Map<Address, Address> forwarded = new ConcurrentHashMap<>();
   private final ServerSocket silence = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
   private final Address nowhere = new Address("127.0.0.1", silence.getLocalPort());
   private final PeerPaths caller =
@@ -89,6 +93,45 @@ class PeerPathsTest {
     cut.clear();
     soon().until(() -> !path(target).isRelayed());
     assertThat(echo(target, ByteString.EMPTY)).isEmpty();
+  }
+
+  /** A port with a full backlog drops new connections' packets, as a cut does. */
+  @Test
+  void aConnectionThatStaysSilentAfterACutIsReplacedWithNobodysHelp() throws Exception {
+    var door = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    toClose.add(door);
+    assertThatThrownBy(() -> fillBacklog(door)).isInstanceOf(SocketTimeoutException.class);
+    var target = new Address("127.0.0.1", door.getLocalPort());
+    cut.add(target);
+    var stub = RelayGrpc.newBlockingStub(caller.to(target));
+    assertThatThrownBy(
+            () ->
+                stub.withDeadlineAfter(Duration.ofSeconds(2))
+                    .ping(PingMessage.getDefaultInstance()))
+        .hasMessageContaining("DEADLINE_EXCEEDED");
+
+    forwarded.put(target, node().address());
+    Environment.system().start("accept", () -> acceptAll(door));
+
+    soon().until(() -> ping(target));
+  }
+
+  private void fillBacklog(ServerSocket door) throws IOException {
+    while (true) {
+      var socket = new Socket();
+      toClose.add(socket);
+      socket.connect(door.getLocalSocketAddress(), 200);
+    }
+  }
+
+  private static void acceptAll(ServerSocket door) {
+    try {
+      while (true) {
+        door.accept().close();
+      }
+    } catch (IOException e) {
+      // The test is over.
+    }
   }
 
   @Test
@@ -294,6 +337,7 @@ class PeerPathsTest {
 
   private ManagedChannel channel(Address socket, Address peer) {
     Address to = cut.contains(socket) ? nowhere : rejecting.contains(socket) ? NOBODY : socket;
+    to = forwarded.getOrDefault(socket, to);
     var ofANode = new Metadata();
     ofANode.put(Metadata.Key.of("refloat-versions", Metadata.ASCII_STRING_MARSHALLER), "5 5");
     return Grpc.newChannelBuilderForAddress(
