@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.SilentNodes;
 import io.refloat.environment.clock.ClockReading;
 import java.util.List;
 import java.util.Set;
@@ -166,6 +167,14 @@ public interface SharedStorage extends AutoCloseable {
   default List<StorageNode> nodes() {
     return List.of();
   }
+
+  /** Those of its {@link #nodes} whose racks this client has heard of. Never blocks. */
+  default List<StorageNode> knownNodes() {
+    return List.of();
+  }
+
+  /** Says, in place of any earlier hint, which nodes not to wait for. Never blocks. */
+  default void hint(SilentNodes silent) {}
 
   /** Records durably that {@code version} is active, which its {@link #nodes} then soon learn. */
   default void activate(ClusterVersion version) {}

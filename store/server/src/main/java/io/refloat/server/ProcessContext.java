@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
 import io.refloat.server.lifecycle.ServerClock;
@@ -21,4 +22,5 @@ record ProcessContext(
     RequestScheduler scheduler,
     ServerClock clock,
     Witnesses witnesses,
+    SilenceFeed silence,
     ServerCounters counters) {}

@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import io.refloat.backup.FileCopier;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -73,6 +74,7 @@ public final class StorageServer implements AutoCloseable {
             scheduler,
             clock,
             new Witnesses(clock, calls, environment, settings.timeouts()),
+            new SilenceFeed(),
             new ServerCounters()));
   }
 

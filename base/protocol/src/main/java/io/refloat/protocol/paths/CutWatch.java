@@ -29,7 +29,8 @@ final class CutWatch {
     for (boolean wasCut = false; ; wasCut = true) {
       Duration lasted = paths.environment.since(start);
       // Something that arrives may be the first sign of the end, so it gets one more try.
-      boolean isLast = !isSilent.getAsBoolean() || lasted.compareTo(paths.timeouts.lastResort()) > 0;
+      boolean isLast =
+          !isSilent.getAsBoolean() || lasted.compareTo(paths.timeouts.lastResort()) > 0;
       Duration wait = paths.roundTrips().plus(lasted.dividedBy(PRECISION));
       try (var socket = new Socket(Proxy.NO_PROXY)) {
         socket.connect(

@@ -295,7 +295,19 @@ public final class FileService implements SharedStorage {
                     member -> new StorageNode(member.getAddress(), "catalog", member.getAddress())),
             status.getFileNodesList().stream()
                 .filter(node -> node.getRetirement() != Retirement.RETIRED)
-                .map(node -> new StorageNode(node.getName(), "file-node", node.getAddress())))
+                .map(
+                    node ->
+                        new StorageNode(node.getName(), StorageNode.FILE_NODE, node.getAddress())))
+        .toList();
+  }
+
+  @Override
+  public List<StorageNode> knownNodes() {
+    return nodes.lastKnown().stream()
+        .map(
+            it ->
+                new StorageNode(
+                    it.name(), StorageNode.FILE_NODE, it.address().toString(), it.rack()))
         .toList();
   }
 

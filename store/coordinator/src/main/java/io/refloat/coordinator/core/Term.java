@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.Network;
@@ -24,15 +25,24 @@ public record Term(
     Network network,
     SharedStorage storage,
     Timeouts timeouts,
+    SilenceFeed silence,
     TermMetrics metrics) {
 
+  /** One that never hears of silent racks. */
   public Term(
       Engine<ClusterState, ClusterChange, Effect> engine,
       Environment environment,
       Network network,
       SharedStorage storage,
       Timeouts timeouts) {
-    this(engine, environment, network, storage, timeouts, new TermMetrics(environment.metrics()));
+    this(
+        engine,
+        environment,
+        network,
+        storage,
+        timeouts,
+        new SilenceFeed(),
+        new TermMetrics(environment.metrics()));
   }
 
   /** The monotonic clock. */
