@@ -32,7 +32,7 @@ Under 2,000 writes a second, which fill those cores, the first row was 640 and 7
   lingering among the load's requests. There was none here; at 100,000 writes a second it has not been measured. `--shared-probe` is the old way, and is needed to compare with older builds, as is `--max-age 0`.
 - A client with no backlog could flatter. So the result has the longest wait of **every** client of the load (`clients_longest_waits`, `longest_wait_s`). Nothing is subtracted from anything.
 - **The idle cost was of other work than a recovery's.** The rehearsal sent 400 scans to each doomed server, where an heir gets 29. `probe.with_no_fault_ms` is still that figure.
-  `probe.on_survivors_ms` is for as many shards spread over the survivors. That rehearsal also connects the new client to them. It sends only kinds of request that the load does.
+  `probe.on_survivors_ms` is for as many shards spread over the survivors. At first it came before the fault. But that had the heirs compile their scans, which nobody does for them in production, so it now follows the last loss.
 - **With a fault from outside, the probe left after 500 ms of silence,** so no blackout could have been shorter. It now leaves after 100 ms. False starts are then more common, and new canaries after each
   might be written after the real fault. So canaries can now be probed again: each check-and-put replaces what the last wrote.
 - `timeline` gives the first and last time of each step from the fault, the election and the takeover included. The takeover is seen by asking every 25 ms.

@@ -128,6 +128,8 @@ final class HostingService {
             .setRunsInherited(counters.runsInherited().sum())
             .setStretchesFetched(counters.stretchesFetched().sum())
             .setTailsReadMicros(counters.tailsReadMicros().get())
+            .setToldToOpenMicros(counters.toldToOpenMicros().get())
+            .setOpenedMicros(counters.openedMicros().get())
             .setChangesApplied(counters.changesApplied().sum())
             .setRequestsRefused(counters.requestsRefused().sum());
     Incarnation incarnation = incarnations.current();

@@ -56,6 +56,10 @@ public final class ShardOpener {
 
   /** Returns at once. Each shard ends up serving, or gone. */
   void open(List<HostedShard> shards) {
+    if (shards.isEmpty()) {
+      return;
+    }
+    counters.toldToOpenMicros().set(environment.wallMicros());
     List<UnflushedEdits> bequests =
         shards.stream().flatMap(shard -> shard.assignment().bequests().stream()).toList();
     ReplaySources gathered =
@@ -163,6 +167,7 @@ public final class ShardOpener {
       fail(shard, e);
       return;
     }
+    counters.openedMicros().set(environment.wallMicros());
     counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
     counters.editsReplayed().add(shard.ledger().replayEdits());
     inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));

@@ -8,6 +8,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * @param recoveryBytes the work that it has done to open shards, in bytes of log or their like
  * @param tailsReadMicros when, by the wall clock, it last had gathered its edits from a dead log
+ * @param toldToOpenMicros when it was last told to open a shard
+ * @param openedMicros when it last had opened one
  */
 public record ServerCounters(
     LongAdder flushes,
@@ -19,7 +21,9 @@ public record ServerCounters(
     LongAdder recoveryBytes,
     LongAdder changesApplied,
     LongAdder requestsRefused,
-    AtomicLong tailsReadMicros) {
+    AtomicLong tailsReadMicros,
+    AtomicLong toldToOpenMicros,
+    AtomicLong openedMicros) {
   public ServerCounters() {
     this(
         new LongAdder(),
@@ -31,6 +35,8 @@ public record ServerCounters(
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),
+        new AtomicLong(),
+        new AtomicLong(),
         new AtomicLong());
   }
 }

@@ -153,7 +153,7 @@ final class LocalSite implements Site {
             .toList();
     List<Node> counted =
         survivors().stream().filter(it -> !(killsCoordinator && it.equals(coordinator))).toList();
-    if (loss.coordinator().lostLeaders() == Leaders.Held.BOTH) {
+    if (Leaders.of(stage).catalog().filter(lost::contains).isPresent()) {
       election = awaitElection();
     }
     run.step("losing " + lost);

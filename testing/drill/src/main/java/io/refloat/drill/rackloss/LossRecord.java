@@ -54,10 +54,12 @@ record LossRecord(
   }
 
   /** All members call it together, each with its own record, once the load has stopped. */
-  RackLossFigures figures(Session session, Setup setup, LoadReport own)
+  RackLossFigures figures(
+      Session session, Setup setup, LoadReport own, List<Duration> probesOfSurvivors)
       throws InterruptedException {
     Team team = session.team();
     var clockError = Duration.ofNanos(team.max("the clocks", team.clockError().toNanos()));
-    return RackLossFigures.of(setup, this, Experience.of(team, own, strike, back), clockError);
+    return RackLossFigures.of(
+        setup, this, Experience.of(team, own, strike, back), probesOfSurvivors, clockError);
   }
 }

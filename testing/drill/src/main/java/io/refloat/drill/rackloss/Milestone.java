@@ -21,7 +21,9 @@ public record Milestone(String event, double firstS, double lastS) {
     events.put("coordinator_active", blackout.reigns().stream().map(Reign::fromNanos));
     events.put("server_declared_dead", blackout.recoveries().stream().map(Times::detectedNanos));
     events.put("log_fenced", blackout.recoveries().stream().map(Times::fencedNanos));
+    events.put("heir_has_command", blackout.survivorsWork().stream().map(Work::toldNanos));
     events.put("heir_has_read_logs", blackout.survivorsWork().stream().map(Work::tailsReadNanos));
+    events.put("heir_has_opened", blackout.survivorsWork().stream().map(Work::openedNanos));
     events.put("opens_recorded", blackout.recoveries().stream().map(Times::openedNanos));
     events.put("shard_back", blackout.orphans().stream().map(Fall.Orphan::backNanos));
     events.put(

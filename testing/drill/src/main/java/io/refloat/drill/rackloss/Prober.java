@@ -20,13 +20,6 @@ final class Prober {
   private final Team team;
   private final boolean shared;
 
-  /**
-   * How long each rehearsal took.
-   *
-   * @param onSurvivors for as many shards, spread over the survivors as the orphans will be
-   */
-  record Rehearsals(List<Duration> onDoomed, List<Duration> onSurvivors) {}
-
   /** Unless it is {@code shared} with the load, the probe has a client of its own. */
   Prober(Session session, boolean shared) {
     this.session = session;
@@ -58,21 +51,28 @@ final class Prober {
   }
 
   /**
-   * Runs the probe with no fault. That warms this process, and connects the probe's client to every
-   * heir, as a client in use is. The survivors see only requests of kinds that the load sends too.
+   * Runs the probe with no fault, which warms this process and the doomed servers. The survivors
+   * get only three writes each, so that the probe's client is connected, as a client in use is.
    */
-  Rehearsals rehearse(List<ServerStatus> doomed, List<ServerStatus> survivors)
+  List<Duration> rehearse(List<ServerStatus> doomed, List<ServerStatus> survivors)
       throws InterruptedException {
+    Canaries _ = plantOn(survivors, 1);
     List<Probe> probes = makeProbes(doomed);
-    int each = Math.ceilDiv(probes.stream().mapToInt(Probe::shards).sum(), survivors.size());
-    Canaries spread =
-        plant(
-            session.holdingsOf(survivors).stream()
-                .flatMap(holding -> holding.shards().stream().limit(each))
-                .toList());
-    return new Rehearsals(
-        time(() -> backTimesOf(probes)),
-        time(() -> spread.awaitBack().stream().mapToLong(outage -> outage.window().to())));
+    return time(() -> backTimesOf(probes));
+  }
+
+  /** For so many shards, spread as orphans are. It warms the heirs, so no loss may follow it. */
+  List<Duration> timeOn(List<ServerStatus> survivors, int shards) throws InterruptedException {
+    Canaries spread = plantOn(survivors, Math.ceilDiv(shards, team.size() * survivors.size()));
+    return time(() -> spread.awaitBack().stream().mapToLong(outage -> outage.window().to()));
+  }
+
+  private Canaries plantOn(List<ServerStatus> servers, int shardsOfEach)
+      throws InterruptedException {
+    return plant(
+        session.holdingsOf(servers).stream()
+            .flatMap(holding -> holding.shards().stream().limit(shardsOfEach))
+            .toList());
   }
 
   private static LongStream backTimesOf(List<Probe> probes) {

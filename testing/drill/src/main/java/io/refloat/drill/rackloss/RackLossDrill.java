@@ -149,12 +149,17 @@ public final class RackLossDrill implements Drill {
       losses.add(lose(run, site, doomed, () -> giveBack(run, session, holdings)));
     }
 
+    List<Duration> probesOfSurvivors =
+        new Prober(session, plan.sharedProbe())
+            .timeOn(
+                session.liveServers().stream().filter(it -> !site.isDoomed(it)).toList(),
+                losses.getLast().strike().blackout().orphans().size());
     run.step("stopping the traffic, and working out the figures");
     LoadReport own = session.load().stopAndLook();
     Setup setup = Setup.of(plan, rated.load(), servers.size(), team.size(), rated.capacity());
     var figures = new ArrayList<RackLossFigures>();
     for (LossRecord loss : losses) {
-      figures.add(loss.figures(session, setup, own));
+      figures.add(loss.figures(session, setup, own, probesOfSurvivors));
     }
     var result =
         RackLossResult.of(figures, plan.schema().maxAge(), session.load().expiryCounts(), cacheMb);

@@ -192,7 +192,7 @@ public record RackLossFigures(
    *
    * @param withNoFaultMs how long the whole probe took in its last rehearsal, on the doomed servers
    * @param rehearsalsMs the same for every rehearsal
-   * @param onSurvivorsMs and for as many shards spread over the survivors, as the orphans will be
+   * @param onSurvivorsMs and for as many shards spread over the survivors, after the last loss
    * @param sentS after the fault; harmless unless it is later than the first shard's opening
    * @param faultSpreadS from the loss of the first server to that of the last
    * @param clockErrorMs the most by which any member's clock can have differed from the first's
@@ -204,12 +204,12 @@ public record RackLossFigures(
       double sentS,
       double faultSpreadS,
       double clockErrorMs) {
-    static Probe of(Strike.Result strike, Duration clockError) {
-      List<Double> onDoomed = strike.rehearsals().onDoomed().stream().map(Units::millis).toList();
+    static Probe of(Strike.Result strike, List<Duration> onSurvivors, Duration clockError) {
+      List<Double> onDoomed = strike.rehearsals().stream().map(Units::millis).toList();
       return new Probe(
           onDoomed.getLast(),
           onDoomed,
-          strike.rehearsals().onSurvivors().stream().map(Units::millis).toList(),
+          onSurvivors.stream().map(Units::millis).toList(),
           seconds(strike.blackout().untilProbed()),
           seconds(strike.blackout().faultSpread()),
           millis(clockError));
@@ -272,7 +272,12 @@ public record RackLossFigures(
   /** How long after the fault this share of the orphans was back, and all shards online by then. */
   public record Back(int percent, double fromFaultS, int online) {}
 
-  static RackLossFigures of(Setup setup, LossRecord seen, Experience load, Duration clockError) {
+  static RackLossFigures of(
+      Setup setup,
+      LossRecord seen,
+      Experience load,
+      List<Duration> probesOfSurvivors,
+      Duration clockError) {
 
     LongestWaits waits = LongestWaits.of(load.longestWaits());
     Blackout blackout = seen.strike().blackout();
@@ -305,7 +310,7 @@ public record RackLossFigures(
         seen.strike().calm(),
         blackout.reigns().stream().map(reign -> Active.of(reign, blackout)).toList(),
         Return.of(load.sinceReturn()),
-        Probe.of(seen.strike(), clockError),
+        Probe.of(seen.strike(), probesOfSurvivors, clockError),
         setup,
         Aftermath.of(load.seconds(), blackout.window(), setup.writesPerS(), seen.repair()),
         curve(blackout, setup.shards() - blackout.orphans().size()));

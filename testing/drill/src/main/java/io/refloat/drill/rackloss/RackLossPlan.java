@@ -58,7 +58,7 @@ public record RackLossPlan(
     private static final int MOST_TIMES = 20;
 
     public Loss {
-      if (extent == Extent.SERVER && coordinator.lostLeaders() != Leaders.Held.NEITHER) {
+      if (extent == Extent.SERVER && coordinator.lostLeaders().hasTheCoordinator()) {
         throw new IllegalArgumentException("the coordinator can be lost only with a whole rack");
       }
       if (times < 1 || times > MOST_TIMES) {
@@ -104,7 +104,7 @@ public record RackLossPlan(
       return switch (this) {
         case LOST_WITH_THE_RACK -> Leaders.Held.COORDINATOR;
         case LOST_WITH_THE_CATALOG_LEADER -> Leaders.Held.BOTH;
-        case SPARED, KILLED_IN_MID_RECOVERY, NOT_KNOWN -> Leaders.Held.NEITHER;
+        case SPARED, KILLED_IN_MID_RECOVERY, NOT_KNOWN -> Leaders.Held.NOT_THE_COORDINATOR;
       };
     }
   }

@@ -124,6 +124,8 @@ public final class RackOutage {
             awayS,
             options.lines(),
             null);
-    return Objects.requireNonNull(ended).backUntil(around.to()).figures(site.session(), setup, own);
+    return Objects.requireNonNull(ended)
+        .backUntil(around.to())
+        .figures(site.session(), setup, own, List.of());
   }
 }

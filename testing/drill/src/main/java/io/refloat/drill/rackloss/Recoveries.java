@@ -23,7 +23,12 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
    *
    * @param tailsReadNanos when it last had gathered its edits from a dead log; long ago if never
    */
-  record Work(long logBytesSplit, long editsReplayed, long tailsReadNanos) {
+  record Work(
+      long logBytesSplit,
+      long editsReplayed,
+      long toldNanos,
+      long tailsReadNanos,
+      long openedNanos) {
     static List<Work> between(List<InspectReply> before, List<InspectReply> after, Inspector by) {
       var work = new ArrayList<Work>();
       Effort.forEachPair(
@@ -34,7 +39,9 @@ record Recoveries(List<Times> servers, List<Reign> reigns) {
                   new Work(
                       to.getLogBytesSplit() - from.getLogBytesSplit(),
                       to.getEditsReplayed() - from.getEditsReplayed(),
-                      by.nanosOf(to, to.getTailsReadMicros()))));
+                      by.nanosOf(to, to.getToldToOpenMicros()),
+                      by.nanosOf(to, to.getTailsReadMicros()),
+                      by.nanosOf(to, to.getOpenedMicros()))));
       return work;
     }
   }

@@ -47,7 +47,7 @@ final class Strike {
    * @param spent by the survivors, from just before the fault until just after the blackout
    */
   record Result(
-      Prober.Rehearsals rehearsals,
+      List<Duration> rehearsals,
       ClientWaits waits,
       Effort calm,
       Blackout blackout,
@@ -76,7 +76,7 @@ final class Strike {
     List<Address> watched = team.isFirst() ? session.coordinators() : List.of();
     try (var coordinators = new CoordinatorWatch(session, watched)) {
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
-      Prober.Rehearsals rehearsals = prober.rehearse(doomed, survivors);
+      List<Duration> rehearsals = prober.rehearse(doomed, survivors);
       List<InspectReply> early = session.inspector().survey(surveyed);
       run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
 

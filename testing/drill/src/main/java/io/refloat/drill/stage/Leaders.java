@@ -21,8 +21,14 @@ public record Leaders(Node coordinator, Optional<Node> catalog) {
   /** Which of the leaders some nodes hold. */
   public enum Held {
     NEITHER,
+    /** The catalog's leader is wherever it happens to be. */
+    NOT_THE_COORDINATOR,
     COORDINATOR,
-    BOTH
+    BOTH;
+
+    public boolean hasTheCoordinator() {
+      return this == COORDINATOR || this == BOTH;
+    }
   }
 
   /** Waits until there are leaders. */
@@ -85,15 +91,16 @@ public record Leaders(Node coordinator, Optional<Node> catalog) {
   /** The first rack, which has a node of every role, or else the last that has a server. */
   public static List<Node> rackFor(Layout layout, Held wanted) {
     int last = Math.min(layout.shape().racks(), layout.shape().servers());
-    return layout.inRack("rack-" + (wanted == Held.NEITHER ? last : 1));
+    return layout.inRack("rack-" + (wanted.hasTheCoordinator() ? 1 : last));
   }
 
   private Optional<Node> misplaced(List<Node> rack, Held wanted) {
     return catalog
+        .filter(_ -> wanted != Held.NOT_THE_COORDINATOR)
         .filter(leader -> rack.contains(leader) != (wanted == Held.BOTH))
         .or(
             () ->
                 Optional.of(coordinator)
-                    .filter(active -> rack.contains(active) == (wanted == Held.NEITHER)));
+                    .filter(active -> rack.contains(active) != wanted.hasTheCoordinator()));
   }
 }
