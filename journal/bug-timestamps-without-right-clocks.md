@@ -8,7 +8,7 @@ No wall clock can [make a cell that a server stamped expire early](bug-wrong-clo
 
 ## What a user sees
 
-If everything starts while most machines' clocks are wrong or switched off, or most clocks are wrong alike for over a minute, the timestamps that servers pick are off, and a shard that was written while they were ahead keeps them ahead.
+If everything starts while most machines' clocks are wrong or switched off, or most clocks are wrong alike for over a minute, the timestamps that servers pick are off, and a row that was written while they were ahead keeps them ahead.
 A column in which clients choose some timestamps and servers others may then give the wrong one as its newest, and a cell that a client stamped may expire early.
 Keep most machines' clocks right, start the nodes only once their clocks are set, and look whether `refloat status` says that the time is in doubt.
 
@@ -18,13 +18,44 @@ In each case the cluster sees exactly what it sees in another, in which it must 
 
 | what happens | it looks just like | test |
 |---|---|---|
-| Most clocks are ahead at a cold start, or for over a minute. Timestamps are ahead, and stay so in the shards that were written, until the true time has caught up | A long outage, or clocks that have been mended. A shard's timestamps cannot go back afterwards, or a later put would hide behind an earlier one | `aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended` |
+| Most clocks are ahead at a cold start, or for over a minute. Timestamps are ahead, and stay so in the rows that were written, until the true time has caught up | A long outage, or clocks that have been mended. A row's timestamps cannot go back afterwards, or a later put would hide behind an earlier one | `aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended` |
 | After an outage no majority of right clocks is up. Timestamps are behind by its length, until there is one, or the operator vouches for the rest with `--trust-clocks` | A short outage, after which the machines that are up are ahead. To believe them would cause the case above, which does not heal | `halfOfTheMachinesGiveTrueTimestampsAfterAnOutage` |
-| Most clocks are ahead for longer than a limit on age, and than three minutes, or from the cluster's first start. A cell that a client stamps with the true time expires early | Right clocks, and a client that loads old data, which must expire | `aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit` |
+| Most clocks are ahead for longer than a limit on age, and than three minutes, or from the cluster's first start. A cell that a client stamps with the true time expires early | Right clocks, and a client whose own is behind. Its cells are old by their timestamps, and must expire. One that would expire on arrival [is refused](#a-young-cell-was-acknowledged-and-expired-at-once-c4) | `aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit` |
 
 A fourth case was listed here: an expired cell showed again when most clocks went back, and that seemed the price of keeping new cells. The argument overlooked that old and new cells differ in their sequence. [Horizons](horizons.md) cured it (`anExpiredCellStaysHiddenWhenAllClocksGoBack`).
 
 We made the second case smaller by letting file nodes and standbys vote, and by stepping to [what most clocks have reached](anchored-clocks.md#the-vote). Members of the catalog and the nodes of HDFS do not.
+
+## Two parts that had a cure after all
+
+### A whole shard stayed ahead (C1, C6)
+
+A shard picked each timestamp above every earlier one. One put under clocks that were two hours ahead so kept all of its rows ahead for two hours, though [order is promised only within a row](independent-test-of-time.md#the-arguments-that-no-cure-exists).
+
+| option | verdict |
+|---|---|
+| Remember the rows that were stamped ahead | Nobody knows at the time that they are. It would be a table of all rows |
+| A floor for each of some hundred buckets of rows | A new stored form, and a busy shard fills every bucket within a second |
+| Read the row before every put | It would make every blind put wait for storage |
+| **Read it only while the shard's floor is over 10 s ahead of the time** | Taken (`TimestampPicker`). Otherwise it costs one comparison, and nothing new is stored |
+
+The put is then stamped above every version in its row that the shard's floor was above, whoever stamped it, so no read gives another newest version than before.
+The last 16 rows are remembered, so a busy wide row is read once. Changes that bring their own timestamps read nothing. A row with over 32 MB that lie ahead takes the shard's floor.
+
+The 10 s are twice the promised error. Up to there one timestamp can be both true and above all earlier ones, and the shard's floor gives it. Beyond, a row that was stamped ahead can have only one of the two.
+It keeps its order while it holds a cell that lies ahead, and gets true timestamps once those are deleted. Only visible cells count, since a tombstone would make the answer depend on compactions.
+
+Tests: `RunningTimeTest.aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended`, which was the known bug's, and `DataModelTest.onlyTheRowsThatWereStampedAheadStayAhead`.
+
+### A young cell was acknowledged and expired at once (C4)
+
+We had argued that this looks like a load of old data. It does not: every write carries its client's wall clock, by which old data is old and this cell is new.
+Nobody can tell whose clock is right, but either way the client did not mean to write a dead cell. So the put is refused, with both clocks' difference, if the client is over 10 s behind, the cell has expired, and the client takes it for less than half of its limit old.
+The half spares a load of old data from a client that is only a little behind. A request that was held up looks the same, so the refusal is one that clients retry, each time with a new reading of their clock.
+
+Test: `RunningTimeTest.aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot`.
+
+C5 has no such part. With half of the machines up, two right clocks after a long outage send the same messages as two wrong ones after a short one.
 
 ## Attempts to break it
 

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.TimestampPicker.Lead;
 import io.refloat.shard.edit.EditBuilder;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
@@ -25,9 +26,17 @@ import org.jspecify.annotations.Nullable;
  * @param newest of each column that it increments or otherwise reads
  * @param selected by its condition on cells
  * @param picked the {@link PickedVersions} that its puts in place may replace
+ * @param rowFloor the row's highest timestamp within the {@link Lead} that was searched, or the one
+ *     just below that
  */
 record ReadSet(
-    Expiry expiry, List<ResultCell> newest, List<ResultCell> selected, List<ResultCell> picked) {
+    Expiry expiry,
+    List<ResultCell> newest,
+    List<ResultCell> selected,
+    List<ResultCell> picked,
+    long rowFloor) {
+  static final long NOT_SEARCHED = Long.MAX_VALUE;
+
   /** More than the largest change's counters and the largest value of a condition take. */
   private static final long MAX_BYTES_READ = 32 << 20;
 
@@ -41,14 +50,19 @@ record ReadSet(
 
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(ReadPath contents, LongSupplier through) {
-    ReadSet read(Change change, Expiry expiry, ReadScope scope) {
+    ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
       List<ResultCell> newest = newest(change, expiry, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
         var plan = new ReadPlan(condition.selection(), expiry);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
-      return new ReadSet(expiry, newest, selected, picked(change, expiry, scope));
+      return new ReadSet(
+          expiry,
+          newest,
+          selected,
+          picked(change, expiry, scope),
+          rowFloor(change, expiry, lead, scope));
     }
 
     /**
@@ -57,7 +71,8 @@ record ReadSet(
      * @param lookAheadBytes how much to read in spite of a limit on columns, for those that take
      *     the place of expired ones
      */
-    Early readEarly(Change change, Expiry expiry, long lookAheadBytes, ReadScope scope) {
+    Early readEarly(
+        Change change, Expiry expiry, @Nullable Lead lead, long lookAheadBytes, ReadScope scope) {
       Selection selection =
           change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
       int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
@@ -66,13 +81,35 @@ record ReadSet(
         ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         if (!row.more() || columnsIn(row.cells()) > limit) {
           List<ResultCell> newest = newest(change, expiry, scope);
-          var read = new ReadSet(expiry, newest, row.cells(), picked(change, expiry, scope));
+          var read =
+              new ReadSet(
+                  expiry,
+                  newest,
+                  row.cells(),
+                  picked(change, expiry, scope),
+                  rowFloor(change, expiry, lead, scope));
           return new Early(read, limit, row.more());
         }
         scope.dropResult();
       }
-      ReadSet read = read(change, expiry, scope);
+      ReadSet read = read(change, expiry, lead, scope);
       return new Early(read, limit, columnsIn(read.selected()) == limit);
+    }
+
+    /** Versions that clients stamped count too: the shard's floor would have been above them. */
+    private long rowFloor(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
+      if (lead == null) {
+        return NOT_SEARCHED;
+      }
+      var ahead =
+          new Selection(List.of(), List.of(), 1, lead.fromMicros(), lead.throughMicros() + 1, 0);
+      var plan = new ReadPlan(ahead, expiry);
+      ResultRow row = contents.row(through, change.row(), () -> plan, MAX_BYTES_READ, scope);
+      return row.more()
+          ? lead.throughMicros()
+          : row.cells().stream()
+              .mapToLong(ResultCell::timestampMicros)
+              .reduce(lead.fromMicros() - 1, Math::max);
     }
 
     private List<ResultCell> newest(Change change, Expiry expiry, ReadScope scope) {
@@ -146,7 +183,11 @@ record ReadSet(
       return mayHaveMore && columns < maxColumns
           ? null
           : new ReadSet(
-              present, read.newest().stream().filter(kept).toList(), selected, read.picked());
+              present,
+              read.newest().stream().filter(kept).toList(),
+              selected,
+              read.picked(),
+              read.rowFloor());
     }
   }
 

@@ -102,9 +102,9 @@ final class WriteHistory {
     return retries.horizon();
   }
 
-  /** The clock, unless that would not be above every timestamp picked before, by any owner. */
-  long nextTimestamp(long nowMicros) {
-    return Math.max(nowMicros, pickedTimestamp + 1);
+  /** The highest timestamp picked so far, by any owner, or -1. */
+  long pickedTimestamp() {
+    return pickedTimestamp;
   }
 
   void forgetOld(long nowMicros) {

@@ -40,7 +40,7 @@ final class WritePath {
 
   /** Asked under the lock. */
   private interface Source {
-    ReadSet readSet(Expiry expiry);
+    ReadSet readSet(Expiry expiry, TimestampPicker.@Nullable Lead lead);
   }
 
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
@@ -61,6 +61,7 @@ final class WritePath {
   private final Lock lock = new ReentrantLock();
   private final RowLockTable claims = new RowLockTable(lock);
   private final WriteHistory history;
+  private final TimestampPicker timestamps;
   private CompletableFuture<Outcome> lastEdit =
       CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
   private long frozenThrough;
@@ -81,6 +82,7 @@ final class WritePath {
     this.inFlight = inFlight;
     this.reader = new ReadSet.Reader(contents, this::lastCounter);
     this.history = history;
+    this.timestamps = new TimestampPicker(history);
     this.retryMemoryBytes = history.heapBytes();
     history.clipHorizons(range, host.schema());
     this.horizons = new HorizonKeeper(host, opening, history.horizons(), lock, new HorizonEdits());
@@ -98,11 +100,11 @@ final class WritePath {
    */
   CompletableFuture<Outcome> write(Change change, ReadScope scope) {
     Source underLock =
-        expiry -> {
+        (expiry, lead) -> {
           if (claims.isClaimed(change.row())) {
             throw ReadScope.wouldWait();
           }
-          return reader.read(change, expiry, scope);
+          return reader.read(change, expiry, lead, scope);
         };
     if (!scope.mayWait()) {
       return writeUnderLock(change, underLock);
@@ -134,20 +136,30 @@ final class WritePath {
 
   private Source readWithoutLock(Change change, long lookAheadBytes, ReadScope scope) {
     try {
-      ReadSet.Early early = reader.readEarly(change, horizons.expiry(), lookAheadBytes, scope);
+      ReadSet.Early early =
+          reader.readEarly(change, horizons.expiry(), leadToSearch(change), lookAheadBytes, scope);
       horizons.cover(early.read().expiry());
-      return expiry -> {
+      return (expiry, lead) -> {
         ReadSet present = early.at(expiry);
-        if (present == null) {
+        if (present == null || (lead != null && present.rowFloor() == ReadSet.NOT_SEARCHED)) {
           throw ReadScope.wouldWait();
         }
         return present;
       };
     } catch (InvalidRequestException e) {
       // It is told under the lock, where a retry gets its first outcome instead.
-      return _ -> {
+      return (_, _) -> {
         throw e;
       };
+    }
+  }
+
+  private TimestampPicker.@Nullable Lead leadToSearch(Change change) {
+    lockSoon();
+    try {
+      return timestamps.leadToSearch(change, host.stampMicros());
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -224,10 +236,11 @@ final class WritePath {
 
   private CompletableFuture<Outcome> log(Change change, Source source) {
     // In this order, so that a step back is noticed before any put with a timestamp from after it.
-    long timestamp = history.nextTimestamp(host.stampMicros());
+    long now = host.stampMicros();
     Expiry expiry = horizons.expiry();
     change.requirePinnedFamilies(expiry.schema());
-    ReadSet read = source.readSet(expiry);
+    ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));
+    long timestamp = timestamps.pick(change, now, read.rowFloor());
     var builder =
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
     horizons.cover(expiry);

@@ -69,6 +69,31 @@ class DataModelTest {
   }
 
   @Test
+  void onlyTheRowsThatWereStampedAheadStayAhead() throws InterruptedException {
+    shard.write("before", put("f:a", "1"));
+    cluster.moveClock(7_200_000_000L);
+    shard.write("meanwhile", put("g:other", "1"));
+    long ahead = shard.lastPickedTimestamp();
+    cluster.moveClock(-7_100_000_000L);
+    HostedShard heir = cluster.open(shard.close());
+
+    // More rows than are remembered, and a clock that stands still.
+    for (int round = 0; round < 3; round++) {
+      for (int row = 0; row < 40; row++) {
+        heir.write(row == 0 ? "before" : "new " + row, put("f:a", "2"));
+        assertThat(heir.lastPickedTimestamp()).isEqualTo(cluster.wallMicros() + round);
+      }
+      for (int again = 0; again < 2; again++) {
+        heir.write("meanwhile", increment("f:n", 1));
+        assertThat(heir.lastPickedTimestamp()).isGreaterThan(ahead);
+        ahead = heir.lastPickedTimestamp();
+      }
+      cluster.replaceCache(0);
+      heir = cluster.open(round == 0 ? heir.crash() : heir.close());
+    }
+  }
+
+  @Test
   void anIncrementsSumIsTheNewestVersionEvenAtTheLastTimestamp() {
     shard.write("r", putAt("f:n", "\0\0\0\0\0\0\0\1", Long.MAX_VALUE - 1));
 

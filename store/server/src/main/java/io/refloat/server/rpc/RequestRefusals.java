@@ -7,6 +7,7 @@ import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.SenderBehindException;
 import io.refloat.storage.StorageException;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ final class RequestRefusals {
       case InvalidRequestException.NoSuchFamilyException _ ->
           invalid(message).toBuilder().setNoSuchFamily(true).build();
       case InvalidRequestException _ -> invalid(message);
-      case StorageException _, CorruptDataException _ -> failed(message);
+      case StorageException _, CorruptDataException _, SenderBehindException _ -> failed(message);
       case MemoryMeter.LateException _ -> TOO_LATE;
       // Any one value fits, so this has several.
       case MemoryMeter.TooLargeException _ when scope.resultBytes() > Limits.MAX_VALUE_BYTES ->

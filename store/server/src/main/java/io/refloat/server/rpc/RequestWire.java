@@ -45,7 +45,7 @@ final class RequestWire {
 
   private RequestWire() {}
 
-  static Change change(WriteRequest request, int index) {
+  static Change change(WriteRequest request, int index, long senderLagMicros) {
     var change = request.getChanges(index);
     requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
@@ -59,7 +59,8 @@ final class RequestWire {
         change.hasCondition() ? condition(change.getCondition()) : null,
         mutations(change),
         change.getKeepsFutureTimestamps(),
-        FamilySet.fromToken(change.getFamilySet()));
+        FamilySet.fromToken(change.getFamilySet()),
+        senderLagMicros);
   }
 
   /**

@@ -81,13 +81,14 @@ public final class WriteHandler {
     return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
-  private Supplier<Outcome> begin(WriteRequest request, int index, ReadScope scope) {
+  private Supplier<Outcome> begin(
+      WriteRequest request, int index, long senderLagMicros, ReadScope scope) {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
     try {
 
-      Change change = RequestWire.change(request, index);
+      Change change = RequestWire.change(request, index, senderLagMicros);
       return switch (OwnershipCheck.find(
           shards, request.getChanges(index).getShardId(), change.row())) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
@@ -149,9 +150,14 @@ public final class WriteHandler {
 
   private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
     private final WriteRequest request;
+    private final long senderLagMicros;
 
     ChangeBatch(WriteRequest request) {
       this.request = request;
+      senderLagMicros =
+          request.getWallMicros() == 0
+              ? 0
+              : host.clock().expiry().micros() - request.getWallMicros();
     }
 
     @Override
@@ -179,7 +185,7 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, index, scope);
+      return WriteHandler.this.begin(request, index, senderLagMicros, scope);
     }
 
     @Override

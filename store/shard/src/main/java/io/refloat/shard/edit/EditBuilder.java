@@ -14,6 +14,7 @@ import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.SenderBehindException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * the puts before it, and an increment becomes a put.
  */
 public final class EditBuilder {
+  /** Two clocks that are both within the promised 5 s of the true time may differ by this. */
+  public static final long MOST_SKEW_MICROS = 10_000_000;
+
   private final Change change;
   private final Schema schema;
   private final Expiry expiry;
@@ -273,6 +277,7 @@ public final class EditBuilder {
               + timestamp);
     }
     FamilySpec family = schema.named(column.family());
+    requireAgreedAge(family, timestamp);
     return new NewCell(
         CellType.PUT,
         family.id(),
@@ -281,6 +286,19 @@ public final class EditBuilder {
         isPicked,
         family.limitsVersion(),
         value);
+  }
+
+  /**
+   * Old data that is loaded may expire at once. A cell that its sender takes for young must not.
+   */
+  private void requireAgreedAge(FamilySpec family, long timestamp) {
+    long lag = change.senderLagMicros();
+    if (lag > MOST_SKEW_MICROS
+        && family.maxAgeMicros() > 0
+        && timestamp < expiry.now().oldestKept(family.maxAgeMicros())
+        && expiry.now().micros() - lag - timestamp < family.maxAgeMicros() / 2) {
+      throw new SenderBehindException(lag);
+    }
   }
 
   private NewCell tombstone(Column column) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepsFutureTimestamps what must become a column's newest version replaces one that lies in
  *     the future, and is not added above it
  * @param pinned the families with which its sender's work began
+ * @param senderLagMicros how far its sender's clock is behind the cluster's time, with the time on
+ *     the way; 0 if unknown
  */
 public record Change(
     ChangeId id,
@@ -17,9 +19,20 @@ public record Change(
     @Nullable Condition condition,
     List<Mutation> mutations,
     boolean keepsFutureTimestamps,
-    FamilySet pinned) {
+    FamilySet pinned,
+    long senderLagMicros) {
   public Change(ChangeId id, byte[] row, @Nullable Condition condition, List<Mutation> mutations) {
-    this(id, row, condition, mutations, false, FamilySet.NONE);
+    this(id, row, condition, mutations, false, FamilySet.NONE, 0);
+  }
+
+  /** Whether any of its puts leaves the timestamp to the shard. */
+  public boolean needsPickedTimestamp() {
+    return mutations.stream()
+        .anyMatch(
+            it ->
+                it instanceof Mutation.Increment
+                    || it instanceof Mutation.PutNewest
+                    || (it instanceof Mutation.Put put && put.timestampMicros().isEmpty()));
   }
 
   /** Refuses to let a new family stand in for a dropped one of the same name. */

@@ -576,6 +576,22 @@ class RunningTimeTest {
 
   @Test
   @KnownBug(id = "C1", failsWith = "expected: 0L but was: 7")
+  void aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended() {
+    run(
+        1,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(2), 0);
+          cluster.put("probe");
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofMinutes(2));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
   void aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended() {
     run(
         1,
@@ -606,6 +622,22 @@ class RunningTimeTest {
   }
 
   @Test
+  void aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot() {
+    run(
+        1,
+        ofMinutes(3),
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofMinutes(5));
+
+          assertThatThrownBy(() -> cluster.putAged("r", Duration.ZERO))
+              .hasMessageContaining("s behind the cluster's time");
+          cluster.putAged("r", ofMinutes(4));
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
   @KnownBug(id = "C4", failsWith = "to be true but was false")
   void aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit() {
     run(
@@ -613,10 +645,9 @@ class RunningTimeTest {
         ofMinutes(3),
         cluster -> {
           cluster.setClocks(ofHours(2));
-          cluster.sleep(ofMinutes(5));
-          long now = cluster.simulation.driver().wallMicros();
-          cluster.table.write(
-              RowChange.of("r").put("f", copyFromUtf8("q"), now, copyFromUtf8("v")));
+          cluster.sleep(ofMinutes(3));
+          cluster.putAged("r", Duration.ZERO);
+          cluster.sleep(ofMinutes(2));
 
           assertThat(cluster.has("r")).isTrue();
         });
@@ -1881,6 +1912,12 @@ class RunningTimeTest {
 
     void put(String row) {
       table.write(RowChange.of(row).put("f", "q", "v"));
+    }
+
+    /** With a timestamp from the client's clock, which is right. */
+    void putAged(String row, Duration age) {
+      long timestamp = simulation.driver().wallMicros() - age.toMillis() * 1_000;
+      table.write(RowChange.of(row).put("f", copyFromUtf8("q"), timestamp, copyFromUtf8("v")));
     }
 
     boolean has(String row) {
