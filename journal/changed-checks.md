@@ -223,3 +223,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Not yet reviewed. No fence reads a segment's time any more |
 | `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. Not yet reviewed |
 | `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. Not yet reviewed |
+| The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule. Not yet reviewed |

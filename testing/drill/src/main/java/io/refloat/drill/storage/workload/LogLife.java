@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** One log from its creation to one of the ends that logs come to. */
 final class LogLife {
@@ -52,7 +53,7 @@ final class LogLife {
       threads.add(session.start(log.path(), () -> log.readToEnd(follower, 0)));
       trimNowAndThen(writer);
       for (int i = 0; i < SEALERS; i++) {
-        threads.add(startSealing(random.split()));
+        threads.add(startSealing(writer, random.split()));
       }
       for (Thread thread : threads) {
         thread.join();
@@ -136,7 +137,7 @@ final class LogLife {
   }
 
   /** Sealers start within a few milliseconds of one another, so that their steps interleave. */
-  private Thread startSealing(SplittableRandom own) {
+  private Thread startSealing(LogWriter writer, SplittableRandom own) {
     return session.start(
         log.path(),
         () -> {
@@ -144,7 +145,10 @@ final class LogLife {
               .environment()
               .sleep(Duration.ofNanos(own.nextLong(Duration.ofMillis(5).toNanos())));
           SharedStorage storage = session.anyClient(own);
-          log.readToEnd(storage, log.fence(storage).first());
+          long first = log.fence(storage).first();
+          CompletableFuture<Boolean> confirmed = writer.confirmUnfenced(_ -> {});
+          log.readToEnd(storage, first);
+          BrokenPromise.unless(!confirmed.join(), "its writer was confirmed after the fence");
         });
   }
 
