@@ -228,7 +228,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K27 | [A shard that really kills its servers can use them up](bug-deadly-shard-uses-up-servers.md) | open |
 | K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | open |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
-| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open for the last second |
+| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | in the fault model |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |

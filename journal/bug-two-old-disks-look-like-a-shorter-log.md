@@ -1,6 +1,6 @@
 # Two old disks look like a shorter log
 
-Id: K34. Status: open for a log's last second. A part of that is stated in [the fault model](../docs/promises.md#past-the-fault-model), and [the rest has a cure](#what-the-argument-does-not-cover).
+Id: K34. Status: fixed, but for writes that are not yet on record. [That rest](#what-is-left) is stated in [the fault model](../docs/promises.md#past-the-fault-model).
 
 Found by: a review, by reading.
 
@@ -23,7 +23,7 @@ We had called this incurable, by the argument below. That was the wrong conclusi
 | **In the catalog, from the file nodes' heartbeats** | Chosen |
 
 A writer already tells the copies what is acknowledged, for the sake of followers. Each node now repeats that in its heartbeats until a reply says that it is durable, so a change of leader loses none.
-Twice a second the leader logs one command for all segments (`AcknowledgedLengths`). `SealChoice` takes nothing shorter, whether a fence or repair asks.
+The leader logs one command for all segments (`AcknowledgedLengths`). `SealChoice` takes nothing shorter, whether a fence or repair asks.
 
 So the short length is never sealed. The fence fails with "those disks have lost writes", and tries again. When a whole copy returns, everything comes back by itself. If none does, the log is listed as lost after the usual minute, and `refloat lost abandon` settles for what is left.
 The coordinator's check stays, since while the coordinator lives it also covers most of the last second.
@@ -32,7 +32,7 @@ On HDFS the writer sets an attribute of the segment's file twice a second (`Ackn
 
 ## What it costs
 
-No append waits. A write is on record after at most 50 ms for the writer's word, 250 ms for a heartbeat, 500 ms for the next command, and a commit.
+These figures are for the first design, with two commands a second. [There are more now](#a-record-within-a-quarter-of-a-second). No append waits. A write is on record after at most 50 ms for the writer's word, 250 ms for a heartbeat, 500 ms for the next command, and a commit.
 
 | busy logs | one command | the catalog's log | between snapshots | replay of all that |
 |---|---|---|---|---|
@@ -73,18 +73,52 @@ A number that a disk must show at its start, kept by the catalog, is such a mark
 So to bear two old disks and a lost rack, each write must wait for three disks outside every one rack. That is four copies on four racks, or five on three, and it cannot be had on three file nodes at all.
 Every write would wait for those further machines, and a third old disk would bring the same fault back. Waiting longer for C cures nothing either, since C's rack may stay down past any wait that the 60 s allow.
 
-Recording more often would shorten the second, but not end it. While the catalog cannot commit, the time is longer. To stop writes then would turn every outage of the catalog into one of all shards.
+One machine that is put back to a snapshot with its memory is the same case when *both* other nodes are silent: it is just as it was before the write, and a fence must end with two nodes down.
+
+Recording more often shortens the time, but does not end it. While the catalog cannot commit, the time is longer. To stop writes then would turn every outage of the catalog into one of all shards.
 
 `OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecordPassForAShorterLog` is the second history. `UnusedSparesTest` has power cuts like the first.
 
 ## What the argument does not cover
 
-[An independent tester](independent-test-of-durability.md) agreed with it for the very last write, while C stays away. The code loses more than that. None of these cures is built.
+[An independent tester](independent-test-of-durability.md) agreed with it for the very last write, while C stays away, and showed three ways in which the code lost more. Each had a failing test, and each is now cured.
 
-| what happens | a cure | test, expected to fail |
-|---|---|---|
-| *One* machine that is put back to a snapshot with its memory still takes itself for a witness. The shortest witness decides, so it cuts off what is not yet on record, even though two whole copies answer | Take the longest copy heard. A fence under load would have to copy more often, and the model in `segment.pml` must change with it | `SealChoiceTest.oneRestoredMachineDoesNotOutweighTwoWholeCopies`, on the choice alone |
-| A write that is a quarter of a second old is lost, though the catalog was sound. Only the time of a few messages and a commit is inherent | Report and record at once, with one command in flight. The catalog's log would grow faster | `OldDisksTest.aWriteIsOnRecordAfterAQuarterOfASecond` |
-| Ten writes, made over ten seconds without a catalog, are lost, and nothing is listed even after C has returned with all of them. From then on the two histories do differ | Store the writer's word of what is acknowledged with each frame, and report a copy whose word is past the seal. That is a new format | `OldDisksTest.aLossIsReportedWhenAWholeCopyReturnsAfterTheFence` |
+### The longest copy decides
 
-While the coordinator lives, its own check turns most of the first two into an error for a server's log. Nothing does so for the procedure log.
+*One* machine that was put back with its memory still took itself for a witness. The shortest witness decided, so it cut the log short although two whole copies answered.
+Now the longest copy that is heard decides, and until two witnesses have spoken a fence waits a call's time for every node that is not known to be silent. `segment.pml` has such a machine, and the old rule as a planted mistake.
+
+The price is that a fence must copy the segment when only one node has the last frame. That node may answer from memory while its disk cannot supply the bytes. Only then does the fence fall back to a shorter witness,
+and not if any copy knows of more that was acknowledged.
+
+### A record within a quarter of a second
+
+A node now sends its heartbeat early when it has news, and the leader logs what it hears at once. Each then rests for 75 ms, or for a quarter of a millisecond for each file node if that is more, which bounds the leader's load.
+A quiet log's write is on record after the writer's 50 ms and a commit, and a busy log's after at most 150 ms more.
+
+We also ran it with next to no rest (1 ms) and one command in flight. `bench storage --seconds 2` ran in turn on three cores of a busy machine, with cold JVMs and one writer of 200 bytes:
+
+| rest | appends a second | nodes' processor time for an append | the same, over the client's |
+|---|---|---|---|
+| 75 ms | 434, 91 | 3.1 ms, 14.0 ms | 1.3, 2.4 |
+| 1 ms | 140, 63 | 15.4 ms, 35.7 ms | 4.4, 6.2 |
+
+The machine was much busier in the second pair. In both, a Raft commit for every few appends cost more than the appends did, and the time would still not be zero. So the rest stays.
+
+### A copy that returns is asked
+
+Ten writes made without a catalog were lost, and nothing was listed even after C had returned with all of them. That C is longer than the seal proves nothing, since a plain power cut leaves frames that were in flight. It must know what was *acknowledged*.
+
+| where a copy keeps the writer's word | verdict |
+|---|---|
+| A trailer after the last frame | Not built. The next append overwrites it, so a power cut under load would often tear it, and every check of a copy's size would need an exception |
+| A file of its own, synced with each append | Not built. It doubles the syncs |
+| **In each frame's header** | Chosen. Numbers never used their upper 16 bits, so it costs no byte and no sync. No frame follows a log's last, so it says nothing of that |
+| **A file of its own, only while the catalog is late** | Chosen for that last frame (`UnrecordedLengths`). A sound cluster seldom writes it |
+
+A seal names the copies that had no say in it. The catalog keeps them (`UnheardCopies`), even after the log is deleted, which a recovery does within seconds. The leader asks each when its node is back.
+If it knows of acknowledged entries past the seal, the log is listed as lost, the alert fires, and the copy is kept until an operator has run `refloat lost abandon`.
+The entries are not put back: the shards have since taken other writes, and answered without them.
+
+`OldDisksTest` has ten writes, one last write, writes straight before the power cut, and a write in flight that must not be reported. The second failed without the file, and the third without the headers.
+What no node had been told before its power went, or for under half a second in the case of the last frame, looks like a write in flight and is not reported.

@@ -224,3 +224,6 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. Not yet reviewed |
 | `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. Not yet reviewed |
 | The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule. Not yet reviewed |
+| `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. Not yet reviewed |
+| `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | The same seeds and limits, on other schedules. Not yet reviewed |
+| `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | The field is new. Not yet reviewed |

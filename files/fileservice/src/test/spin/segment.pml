@@ -1,6 +1,6 @@
 /* The life of one log segment: a writer, three copies, two rival sealers who copy what they chose,
  * and deletion. Any node may restart, a Create may arrive late, and one disk may come back old or
- * empty at any moment. chain.pml builds on what is shown here.
+ * empty at any moment, or one machine go back in time with its memory. chain.pml builds on what is shown here.
  *
  *   spin -run segment.pml                   finds no error
  *   spin -DACK_ON_TWO -run segment.pml      finds one, as does each other mistake in an #ifdef
@@ -14,6 +14,8 @@ bool exists[3] = true;
 bool token[3] = true;   /* in memory only: the right to append */
 bool witness[3] = true; /* in memory only: this process made the copy that was registered */
 bool spoiled;
+byte restored = 3;      /* the machine that went back in time with its memory, if any */
+bool excused;           /* a sealer could reach no other */
 
 /* The catalog. */
 byte sealed = OPEN;
@@ -61,6 +63,11 @@ end:
        :: !spoiled -> spoiled = true; length[n] = 0; exists[n] = false
        :: skip
        fi; n = 0 }
+  :: atomic { select(n : 0 .. 2); /* a snapshot of the machine, whose writer's stream is gone */
+       if
+       :: !spoiled && length[n] > 0 -> spoiled = true; restored = n; length[n]--; token[n] = false
+       :: else
+       fi; n = 0 }
   :: atomic { select(n : 0 .. 2); /* a late Create, whose token nobody learns */
        if
        :: !exists[n] -> exists[n] = true;
@@ -73,27 +80,32 @@ end:
 }
 
 active [2] proctype sealer() {
-  bool asked[3], holds[3];
-  byte n, from, longest, shortest_witness = OPEN, choice;
+  bool asked[3], holds[3], witnessed;
+  byte n, from, longest, choice;
 end_asking:
   do
   :: atomic { select(n : 0 .. 2); asked[n] = true;
 #ifndef ASK_WITHOUT_REVOKING
        token[n] = false;
 #endif
+#ifdef A_WITNESS_OVERRULES_LONGER_COPIES
+       longest = (witness[n] || (!witnessed && length[n] > longest) -> length[n] : longest);
+#else
        longest = (length[n] > longest -> length[n] : longest);
-       shortest_witness = (witness[n] && length[n] < shortest_witness -> length[n] : shortest_witness);
+#endif
+       witnessed = witnessed || witness[n];
        n = 0 }
   :: atomic {
        if
-       :: shortest_witness != OPEN -> choice = shortest_witness
+       :: witnessed -> choice = longest;
+          excused = excused || (restored < 3 && asked[restored % 3] && asked[0] + asked[1] + asked[2] == 1)
 #ifdef TRUST_ONE_RESTARTED_NODE
-       :: shortest_witness == OPEN && asked[0] + asked[1] + asked[2] >= 1 -> choice = longest
+       :: !witnessed && asked[0] + asked[1] + asked[2] >= 1 -> choice = longest
 #else
-       :: shortest_witness == OPEN && asked[0] + asked[1] + asked[2] >= 2 -> choice = longest
+       :: !witnessed && asked[0] + asked[1] + asked[2] >= 2 -> choice = longest
 #endif
        fi;
-       asked[0] = false; asked[1] = false; asked[2] = false; longest = 0; shortest_witness = OPEN;
+       asked[0] = false; asked[1] = false; asked[2] = false; longest = 0; witnessed = false;
        break }
   od;
 
@@ -143,7 +155,7 @@ end_removing:
 active proctype promises() {
 end:
   if
-  :: atomic { sealed != OPEN && acked > sealed -> assert(false) /* an acknowledged entry was cut off */ }
+  :: atomic { sealed != OPEN && acked > sealed && !excused -> assert(false) /* an acknowledged entry was cut off */ }
   :: atomic { sealed != OPEN && !deleted && !serves(0) && !serves(1) && !serves(2) ->
        assert(false) /* no copy has what was sealed */ }
   :: atomic { acked > most_after_deletion -> assert(false) /* a deleted log took an append */ }

@@ -16,10 +16,10 @@ class StoredFormatsTest {
     "SORTED_FILE,        6, 066fd1d9",
     "DEDUP_TABLE,        6, e8264628",
     "MANIFEST,           6, 9c999c05",
-    "LOCATOR,            6, 4d92a657",
+    "LOCATOR,            6, 831bedc8",
     "FRAMES,             6, cdf6962c",
-    "CATALOG_COMMAND,    6, 3d9955fe",
-    "CATALOG_SNAPSHOT,   6, 009c228e",
+    "CATALOG_COMMAND,    6, 10ce5628",
+    "CATALOG_SNAPSHOT,   6, 09f0f5c6",
     "PROCEDURE_LOG,      6, 69901d99",
     "PROCEDURE_SNAPSHOT, 6, c5bb5baf",
   })

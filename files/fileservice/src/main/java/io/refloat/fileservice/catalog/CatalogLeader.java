@@ -68,7 +68,7 @@ final class CatalogLeader implements AutoCloseable {
     this.environment = environment;
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
-    this.acknowledged = new AcknowledgedLengths(leadership);
+    this.acknowledged = new AcknowledgedLengths(leadership, environment);
     this.repair =
         new Repair(
             leadership,
@@ -122,7 +122,8 @@ final class CatalogLeader implements AutoCloseable {
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.newBuilder()
         .setRepair(leadership.state().repairPolicy().toProto())
-        .addAllRecorded(acknowledged.heard(heartbeat.getAcknowledgedList()))
+        .setReportGapMillis((int) acknowledged.gap().toMillis())
+        .addAllRecorded(acknowledged.heard(node.name(), heartbeat.getAcknowledgedList()))
         .build();
   }
 
@@ -192,6 +193,7 @@ final class CatalogLeader implements AutoCloseable {
     closed = true;
     gauges.forEach(Metrics.Gauge::remove);
     news.close();
+    acknowledged.close();
     repair.close();
   }
 
@@ -225,9 +227,7 @@ final class CatalogLeader implements AutoCloseable {
         environment.sleep(NodeLiveness.TICK);
         liveness.tick();
         news.tick();
-        if (ticks % AcknowledgedLengths.TICKS_BETWEEN_RECORDS == 0) {
-          acknowledged.record();
-        }
+
         if (ticks % NodeLiveness.TICKS_A_SECOND == 0) {
           repair.secondHasPassed();
         }

@@ -114,6 +114,11 @@ public final class CatalogService {
         OutcomeReply.class);
     write(routes, CatalogGrpc.getFenceMethod(), Command.Builder::setFence, EntryReply.class);
     write(routes, CatalogGrpc.getSealMethod(), Command.Builder::setSeal, EntryReply.class);
+    write(
+        routes,
+        CatalogGrpc.getAcceptCutOffMethod(),
+        Command.Builder::setAcceptCutOff,
+        OutcomeReply.class);
     write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
     write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
     write(

@@ -208,6 +208,9 @@ public final class FileService implements SharedStorage {
     }
     new GivenUpNodes(names).record(lost, () -> nodes.newId().random());
     new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
+    lost.stream()
+        .filter(it -> it.getCutOffCount() > 0)
+        .forEach(it -> names.acceptCutOff(it.getPath()));
   }
 
   @Override
@@ -249,7 +252,10 @@ public final class FileService implements SharedStorage {
             name ->
                 new LostData(
                     new StoragePath(name.getPath()),
-                    name.getSegmentsList().stream().map(FileService::entriesOf).toList()))
+                    name.getSegmentsList().stream().map(FileService::entriesOf).toList(),
+                    name.getCutOffList().stream()
+                        .map(it -> new LostData.Entries(it.getFirst(), it.getEnd()))
+                        .toList()))
         .toList();
   }
 
@@ -317,6 +323,7 @@ public final class FileService implements SharedStorage {
     for (; version.isAfter(VersionCounter.versionAt(count)); count++) {
       advanceGeneration(VersionCounter.NAME, count); // or somebody else has
     }
+    var _ = nodes.network().version().learn(version);
   }
 
   @Override

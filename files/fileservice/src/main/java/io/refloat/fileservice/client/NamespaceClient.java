@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.protocol.files.AcceptCutOffRequest;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.CatalogGrpc;
@@ -83,6 +84,12 @@ record NamespaceClient(CatalogClient catalog, Duration patience) {
   List<String> silentNodes() {
     var request = ListRequest.newBuilder().setLimit(1).build();
     return call(CatalogGrpc.getListLostMethod(), request).getSilentList();
+  }
+
+  void acceptCutOff(String path) {
+    call(
+        CatalogGrpc.getAcceptCutOffMethod(),
+        AcceptCutOffRequest.newBuilder().addPaths(path).build());
   }
 
   void commitFile(StoragePath path, Segment file) {

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -74,6 +75,10 @@ final class NodeDirectory implements AutoCloseable {
 
   Network network() {
     return network;
+  }
+
+  boolean allows(ClusterVersion version) {
+    return network.version().allows(version);
   }
 
   Timeouts timeouts() {

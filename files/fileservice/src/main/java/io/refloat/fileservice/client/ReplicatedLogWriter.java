@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.environment.clock.ClockReading;
@@ -337,7 +338,8 @@ final class ReplicatedLogWriter implements LogWriter {
       if (entries.isEmpty()) {
         return;
       }
-      streams.send(Frames.encode(streams.segment().id(), first, entries), true);
+      long known = nodes.allows(ClusterVersion.V6) ? streams.stored().end() : 0;
+      streams.send(Frames.encode(streams.segment().id(), first, entries, known), true);
     }
   }
 

@@ -14,20 +14,22 @@ import java.util.stream.Stream;
  * acknowledged only when every copy has synced it, and at most one disk is bad. So:
  *
  * <ul>
- *   <li>Any one witness has every acknowledged entry. The shortest is taken, as more nodes have it.
+ *   <li>Any one witness has every acknowledged entry.
  *   <li>Any other copy may be on an old disk, but of two the longer is not.
  *   <li>A missing or damaged copy proves nothing, except that it is the bad one. That is believed
  *       only when no copy is left to ask.
  * </ul>
  *
- * <p>More disks may be bad after all, so no choice is shorter than what the catalog knows to have
- * been acknowledged.
+ * <p>More disks may be bad after all, and a machine that is restored with its memory still takes
+ * itself for a witness. So the longest copy is taken, and never one that is shorter than what the
+ * catalog knows to have been acknowledged.
  *
  * @param holders the nodes that have all of {@code frames}
+ * @param witnesses how many of those heard are witnesses
  */
-record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witnessed) {
+record SealChoice(FrameRange frames, List<FileNodeInfo> holders, long witnesses) {
   /** What one copy said. */
-  record Testimony(FileNodeInfo node, Standing standing, FrameRange frames) {}
+  record Testimony(FileNodeInfo node, Standing standing, FrameRange frames, long acknowledgedEnd) {}
 
   private static final Comparator<FrameRange> BY_LENGTH =
       Comparator.comparingLong(FrameRange::length);
@@ -36,20 +38,15 @@ record SealChoice(FrameRange frames, List<FileNodeInfo> holders, boolean witness
   static Optional<SealChoice> from(List<Testimony> heard, Segment segment) {
     int copies = segment.getCopiesCount();
     Predicate<FrameRange> isLongEnough = frames -> frames.length() >= segment.getAcknowledged();
-    // A machine that is restored together with its memory still takes itself for a witness.
-    Optional<FrameRange> witnessed =
-        withStanding(heard, Standing.WITNESS).filter(isLongEnough).min(BY_LENGTH);
+    long witnesses = withStanding(heard, Standing.WITNESS).filter(isLongEnough).count();
     long intact = withStanding(heard, Standing.FOUND).count();
-    boolean enoughWithoutWitness =
-        intact >= 2 || (intact == 1 && heard.size() == copies && copies > 1);
-    return witnessed
-        .or(
-            () ->
-                enoughWithoutWitness
-                    ? heard.stream().map(Testimony::frames).max(BY_LENGTH)
-                    : Optional.empty())
-        .filter(isLongEnough)
-        .map(frames -> new SealChoice(frames, holdersOf(frames, heard), witnessed.isPresent()));
+    boolean enough =
+        witnesses > 0 || intact >= 2 || (intact == 1 && heard.size() == copies && copies > 1);
+    return heard.stream()
+        .map(Testimony::frames)
+        .max(BY_LENGTH)
+        .filter(frames -> enough && isLongEnough.test(frames))
+        .map(frames -> new SealChoice(frames, holdersOf(frames, heard), witnesses));
   }
 
   /** Whether the chosen bytes must be copied before the choice is recorded. */

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.client.SealChoice.Testimony;
@@ -14,6 +15,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -106,12 +108,41 @@ final class Sealer {
           .setUnused(true)
           .build();
     }
-    SealChoice choice = hearCopies(segment);
+    List<Testimony> heard = hearCopies(segment);
+    SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
+    try {
+      return closeAt(choice, segment, heard);
+    } catch (StorageException e) {
+      // A witness answers from memory, and its disk may be unable to supply what it has said.
+      List<Testimony> rest =
+          heard.stream().filter(it -> !choice.holders().contains(it.node())).toList();
+      return closeAt(
+          SealChoice.from(rest, segment).filter(it -> isVouchedFor(it, heard)).orElseThrow(() -> e),
+          segment,
+          rest);
+    }
+  }
+
+  /** Whether a witness stands for the choice, and no copy knows of more that was acknowledged. */
+  private static boolean isVouchedFor(SealChoice choice, List<Testimony> heard) {
+    return choice.witnesses() > 0
+        && heard.stream().allMatch(it -> it.acknowledgedEnd() <= choice.frames().end());
+  }
+
+  private Segment closeAt(SealChoice choice, Segment segment, List<Testimony> heard) {
+    SegmentId id = SegmentId.of(segment.getId());
     List<FileNodeInfo> holders =
         needsCopying(choice)
             ? maker.spread(id, choice.frames().length(), choice.holders(), true)
             : choice.holders();
-    return OpenSegment.sealed(id, choice.frames(), holders);
+    var sealed = OpenSegment.sealed(id, choice.frames(), holders).toBuilder();
+    if (nodes.allows(ClusterVersion.V6)) {
+      List<String> asked = heard.stream().map(it -> it.node().name()).toList();
+      segment.getCopiesList().stream()
+          .filter(it -> !asked.contains(it.getNode()))
+          .forEach(sealed::addUnheard);
+    }
+    return sealed.build();
   }
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
@@ -138,38 +169,42 @@ final class Sealer {
   }
 
   private static Testimony testimonyOf(FileNodeInfo node, RevokeReply reply) {
-    return new Testimony(node, reply.getStanding(), FrameRange.of(reply.getExtent()));
+    return new Testimony(
+        node, reply.getStanding(), FrameRange.of(reply.getExtent()), reply.getAcknowledgedEnd());
   }
 
   private boolean needsCopying(SealChoice choice) {
     return choice.needsCopying(maker::isDurable);
   }
 
-  private SealChoice hearCopies(Segment segment) {
+  private List<Testimony> hearCopies(Segment segment) {
     long start = nodes.environment().nanos();
     CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(segment, _ -> true);
     var heard = new ArrayList<Testimony>();
     Optional<SealChoice> choice = Optional.empty();
-    Duration limit = nodes.timeouts().call();
-    while (true) {
+    Duration soFar = Duration.ZERO;
+    while (!answers.isExhausted()) {
+      Duration limit =
+          choice.isPresent()
+              ? limitFor(choice.get(), answers.awaited(), soFar)
+              : nodes.timeouts().call();
+      Duration left = limit.minus(nodes.environment().since(start));
+      // In steps, since a node that is waited for may be found silent meanwhile.
       Optional<Answer<FileNodeInfo, RevokeReply>> answer =
-          answers.next(limit.minus(nodes.environment().since(start)));
-      if (answer.isEmpty()) {
-        break;
-      }
-      RevokeReply reply = answer.get().reply();
+          answers.next(Collections.min(List.of(left, nodes.timeouts().lagCheck())));
+      RevokeReply reply = answer.map(Answer::reply).orElse(null);
       if (reply != null) {
-        heard.add(testimonyOf(answer.get().from(), reply));
+        heard.add(testimonyOf(answer.orElseThrow().from(), reply));
         choice = SealChoice.from(heard, segment);
-      }
-      if (choice.isPresent()) {
-        limit = limitFor(choice.get(), answers.awaited(), nodes.environment().since(start));
+        soFar = nodes.environment().since(start);
+      } else if (answer.isEmpty() && !left.isPositive()) {
+        break;
       }
     }
     if (choice.isPresent() && needsCopying(choice.get())) {
       answers.awaited().forEach(nodes.health()::suspect);
     }
-    return choice.orElseThrow(() -> refusal(segment, heard));
+    return heard;
   }
 
   private static StorageException refusal(Segment segment, List<Testimony> heard) {
@@ -217,14 +252,15 @@ final class Sealer {
    * How long the unheard copies may take in all, when those that allow a choice took {@code soFar}.
    */
   private Duration limitFor(SealChoice choice, List<FileNodeInfo> unheard, Duration soFar) {
-    if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
+    boolean allSilent = unheard.stream().allMatch(nodes::isSilent);
+    if (choice.witnesses() > 0 && allSilent) {
       return Duration.ZERO;
     }
-    if (!choice.witnessed() && !unheard.stream().allMatch(nodes::isSilent)) {
-      // Those heard have all restarted, and only this answer can show that two disks are old.
+    if (choice.witnesses() < 2 && !allSilent) {
+      // Only this answer could show that the disks, or the one witness, have gone back in time.
       return nodes.timeouts().call();
     }
-    if (!choice.witnessed() || needsCopying(choice)) {
+    if (choice.witnesses() == 0 || needsCopying(choice)) {
       // One more answer spares the fence a copy, or is slack beyond the fault model.
       return nodes.health().limit(soFar, Cost.EXTRA_CALL);
     }

@@ -192,7 +192,8 @@ final class CopiesService implements AutoCloseable {
     if (copy.isPresent()) {
       FrameRange synced = copy.get().revoke();
       if (copy.get().token() == request.getToken() && !probe.isDead()) {
-        return CompletableFuture.completedFuture(revokeReply(Standing.WITNESS, synced));
+        return CompletableFuture.completedFuture(
+            revokeReply(Standing.WITNESS, synced, copy.get().acknowledged().end()));
       }
     }
     return probe.isDead()
@@ -203,9 +204,12 @@ final class CopiesService implements AutoCloseable {
   private RevokeReply survey(SegmentId segment) throws IOException {
     try {
       CopyStore.Survey found = store.survey(segment);
-      return revokeReply(found.damaged() ? Standing.DAMAGED : Standing.FOUND, found.valid());
+      return revokeReply(
+          found.damaged() ? Standing.DAMAGED : Standing.FOUND,
+          found.valid(),
+          found.acknowledgedEnd());
     } catch (NoSuchFileException e) {
-      return revokeReply(Standing.MISSING, FrameRange.EMPTY);
+      return revokeReply(Standing.MISSING, FrameRange.EMPTY, 0);
     }
   }
 
@@ -221,8 +225,13 @@ final class CopiesService implements AutoCloseable {
     return reply.build();
   }
 
-  private static RevokeReply revokeReply(Standing standing, FrameRange frames) {
-    return RevokeReply.newBuilder().setStanding(standing).setExtent(frames.toProto()).build();
+  private static RevokeReply revokeReply(
+      Standing standing, FrameRange frames, long acknowledgedEnd) {
+    return RevokeReply.newBuilder()
+        .setStanding(standing)
+        .setExtent(frames.toProto())
+        .setAcknowledgedEnd(acknowledgedEnd)
+        .build();
   }
 
   private CompletableFuture<FollowReply> follow(FollowRequest request) {

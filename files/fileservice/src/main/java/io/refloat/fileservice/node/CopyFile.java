@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The open file of one copy. Only verified frames come out. */
@@ -112,7 +113,7 @@ final class CopyFile implements AutoCloseable {
   SortedMap<Long, FrameRange> remains(long limit) throws IOException {
     var pieces = new TreeMap<Long, FrameRange>();
     for (long at = nextValid(0, limit); at >= 0; ) {
-      FrameRange piece = scan(at, limit, bytes -> {});
+      FrameRange piece = scan(at, limit, _ -> {});
       pieces.put(at, piece);
       at = nextValid(at + piece.length(), limit);
     }
@@ -199,19 +200,19 @@ final class CopyFile implements AutoCloseable {
    * The prefix that verifies, up to {@code limit}. Tells {@code pace} of the bytes that it reads.
    */
   FrameRange scan(long limit, IntConsumer pace) throws IOException {
-    return scan(0, limit, pace);
+    return scan(0, limit, frames -> pace.accept((int) frames.range().length()));
   }
 
-  private FrameRange scan(long offset, long limit, IntConsumer pace) throws IOException {
+  /** The frames from {@code offset} that verify, which {@code reader} is shown some at a time. */
+  FrameRange scan(long offset, long limit, Consumer<Frames> reader) throws IOException {
     FrameRange valid = FrameRange.EMPTY;
     while (true) {
-      FrameRange more =
-          read(offset + valid.length(), limit, TRANSFER_BYTES, valid.nextNumber()).range();
-      if (more.isEmpty()) {
+      Frames more = read(offset + valid.length(), limit, TRANSFER_BYTES, valid.nextNumber());
+      if (more.range().isEmpty()) {
         return valid;
       }
-      pace.accept((int) more.length());
-      valid = valid.plus(more);
+      reader.accept(more);
+      valid = valid.plus(more.range());
     }
   }
 

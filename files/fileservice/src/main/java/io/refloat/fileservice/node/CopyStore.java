@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ final class CopyStore {
   private final CopyFolder folder;
   private final RandomGenerator tokens;
   private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
-  private final UnrecordedLengths unrecorded = new UnrecordedLengths();
+  private final UnrecordedLengths unrecorded;
   private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
   private final Set<SegmentId> syncFailed = ConcurrentHashMap.newKeySet();
 
@@ -44,6 +45,7 @@ final class CopyStore {
   CopyStore(Environment environment, CopyFolder folder) {
     this.environment = environment;
     this.folder = folder;
+    this.unrecorded = new UnrecordedLengths(environment, folder);
     this.tokens = environment.secureRandom();
     this.shunnedUntilNanos = environment.nanos();
   }
@@ -92,9 +94,11 @@ final class CopyStore {
    */
   Survey survey(SegmentId segment) throws IOException {
     try (CopyFile file = folder.open(segment)) {
-      FrameRange valid = file.scan(Long.MAX_VALUE, bytes -> {});
+      var said = new LongAccumulator(Math::max, 0);
+      FrameRange valid = file.scan(0, Long.MAX_VALUE, it -> said.accumulate(it.acknowledgedEnd()));
       makeDurable(segment, file, URGENT_SYNC_EVERY_BYTES, bytes -> {});
-      return new Survey(valid, file.isDamagedAt(valid.length()));
+      long acknowledged = unrecorded.lengthOf(segment) >= valid.length() ? valid.end() : said.get();
+      return new Survey(valid, file.isDamagedAt(valid.length()), acknowledged);
     }
   }
 
@@ -244,6 +248,9 @@ final class CopyStore {
     return environment.nanos() - shunnedUntilNanos < 0;
   }
 
-  /** The prefix of a copy that verifies, and whether frames are certainly lost beyond it. */
-  record Survey(FrameRange valid, boolean damaged) {}
+  /**
+   * The prefix of a copy that verifies, whether frames are certainly lost beyond it, and the entry
+   * below which all are known to have been acknowledged.
+   */
+  record Survey(FrameRange valid, boolean damaged, long acknowledgedEnd) {}
 }

@@ -22,6 +22,7 @@ public final class FileNode implements AutoCloseable {
   private final CopiesService service;
   private final Network.Listener listener;
   private final Thread heartbeating;
+  private final Thread savingLengths;
 
   private FileNode(
       FileNodeSettings settings,
@@ -67,6 +68,9 @@ public final class FileNode implements AutoCloseable {
             .build();
     folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self, pace));
+    savingLengths =
+        environment.startDedicated(
+            "save-lengths", () -> store.unrecorded().saveWhileUnrecorded(FileNodeHeartbeats.EVERY));
   }
 
   public static FileNode start(FileNodeSettings settings) {
@@ -105,6 +109,7 @@ public final class FileNode implements AutoCloseable {
   @Override
   public void close() {
     heartbeating.interrupt();
+    savingLengths.interrupt();
     listener.close();
     release();
   }

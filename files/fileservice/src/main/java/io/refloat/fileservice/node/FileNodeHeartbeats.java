@@ -16,7 +16,9 @@ import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class FileNodeHeartbeats {
   private static final Logger log = LoggerFactory.getLogger(FileNodeHeartbeats.class);
 
-  private static final Duration EVERY = Duration.ofMillis(250);
+  static final Duration EVERY = Duration.ofMillis(250);
 
   /** Any more are left for the next inventory to show. */
   private static final int MAX_UNREPORTED = 10_000;
@@ -45,6 +47,7 @@ final class FileNodeHeartbeats {
   private boolean bound;
   private ClusterVersion recorded = ClusterVersion.OLDEST_STORED;
   private String namesake = "";
+  private Duration reportGap = EVERY;
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
   private final Metrics.Counter damaged;
@@ -97,12 +100,22 @@ final class FileNodeHeartbeats {
       while (!Thread.currentThread().isInterrupted()) {
         folder.requireNotReplaced(); // ends the process, and with it the tokens of hidden copies
         beat(self, pace);
-        environment.sleep(EVERY);
-        probe.count(EVERY);
+        probe.count(rest());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Until the next beat is due, or may bring news. Returns how long that was, less any pause. */
+  private Duration rest() throws InterruptedException {
+    long start = environment.nanos();
+    Duration least = heard ? Collections.min(List.of(reportGap, EVERY)) : EVERY;
+    environment.sleep(least);
+    if (least.compareTo(EVERY) < 0) {
+      store.unrecorded().awaitNews(EVERY.minus(least));
+    }
+    return Collections.min(List.of(environment.since(start), EVERY));
   }
 
   private void beat(NodeInfo self, RepairThrottle pace) {
@@ -128,6 +141,8 @@ final class FileNodeHeartbeats {
       heard = reply.getNamesake().isEmpty();
       if (heard) {
         pace.follow(reply.getRepair());
+        reportGap =
+            reply.getReportGapMillis() > 0 ? Duration.ofMillis(reply.getReportGapMillis()) : EVERY;
         reports.forEach(unreported::remove);
         store.unrecorded().markRecorded(reply.getRecordedList());
       } else if (!reply.getNamesake().equals(namesake)) {

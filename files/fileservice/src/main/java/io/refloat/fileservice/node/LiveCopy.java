@@ -76,6 +76,10 @@ final class LiveCopy {
     return revoked;
   }
 
+  synchronized FrameRange acknowledged() {
+    return acknowledged;
+  }
+
   synchronized FrameRange synced() {
     return synced;
   }

@@ -39,7 +39,7 @@ final class CopyDeleter {
     for (StoredSegment segment : round) {
       for (String name : segment.nodes()) {
         NodeRecord node = state.nodes().named(name);
-        if (node != null && node.alive()) {
+        if (node != null && node.alive() && !state.unheard().contains(segment.id(), name)) {
           byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(segment.id());
         }
       }

@@ -124,7 +124,8 @@ record InventoryChecker(
       throws InterruptedException, ExecutionException {
     List<SegmentId> held =
         page.getCopiesList().stream().map(c -> SegmentId.of(c.getSegment())).toList();
-    List<SegmentId> garbage = held.stream().filter(namespace()::isGarbage).toList();
+    List<SegmentId> garbage =
+        held.stream().filter(namespace()::isGarbage).filter(id -> !isUnheard(id, node)).toList();
     if (!garbage.isEmpty()) {
       nodes.delete(node, garbage).get();
     }
@@ -149,7 +150,8 @@ record InventoryChecker(
     var unlisted = new LinkedHashMap<SegmentId, Long>();
     for (HeldCopy copy : page.getCopiesList()) {
       if (namespace().segment(SegmentId.of(copy.getSegment())) instanceof Sealed segment
-          && !segment.nodes().contains(node.name())) {
+          && !segment.nodes().contains(node.name())
+          && !isUnheard(segment.id(), node)) {
         unlisted.put(segment.id(), copy.getLength());
       }
     }
@@ -168,6 +170,10 @@ record InventoryChecker(
     } catch (TimeoutException e) {
       throw new ExecutionException(e);
     }
+  }
+
+  private boolean isUnheard(SegmentId segment, NodeRecord node) {
+    return leadership.state().unheard().contains(segment, node.name());
   }
 
   private Namespace namespace() {

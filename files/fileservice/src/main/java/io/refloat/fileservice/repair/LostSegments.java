@@ -1,10 +1,13 @@
 package io.refloat.fileservice.repair;
 
+import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.CatalogWire;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment;
+import io.refloat.fileservice.catalog.state.UnheardCopies;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.ListLostReply;
+import io.refloat.protocol.files.UnheardCopy;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,21 +19,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The segments for which repair can do nothing, and expects no node back. They stay listed on their
- * nodes, so any of those that does return with its disk mends them. Thread-safe.
+ * nodes, so any of those that does return with its disk mends them. The logs that {@link
+ * UnheardCopies} have shown to be cut short are counted and listed with them. Thread-safe.
  */
 final class LostSegments {
   private static final Logger log = LoggerFactory.getLogger(LostSegments.class);
 
   private final Namespace namespace;
+  private final UnheardCopies unheard;
   private final Map<SegmentId, String> paths = new HashMap<>();
   private final NavigableMap<String, Set<SegmentId>> byPath = new TreeMap<>();
 
-  LostSegments(Namespace namespace) {
-    this.namespace = namespace;
+  LostSegments(CatalogState state) {
+    this.namespace = state.namespace();
+    this.unheard = state.unheard();
   }
 
   synchronized int count() {
-    return paths.size();
+    return paths.size() + unheard.cutOff().size();
   }
 
   synchronized void add(SegmentId id) {
@@ -52,9 +58,9 @@ final class LostSegments {
   }
 
   synchronized ListLostReply list(String after, int limit) {
-    var reply = ListLostReply.newBuilder();
+    var names = new TreeMap<String, ListLostReply.Name.Builder>();
     for (var named : byPath.tailMap(after, false).entrySet()) {
-      if (reply.getNamesCount() >= limit) {
+      if (names.size() >= limit) {
         break;
       }
       var name = ListLostReply.Name.newBuilder().setPath(named.getKey());
@@ -65,9 +71,16 @@ final class LostSegments {
         }
       }
       if (name.getSegmentsCount() > 0) {
-        reply.addNames(name);
+        names.put(name.getPath(), name);
       }
     }
+    for (UnheardCopy copy : unheard.cutOff()) {
+      names
+          .computeIfAbsent(copy.getPath(), ListLostReply.Name.newBuilder()::setPath)
+          .addCutOff(copy.getCutOff());
+    }
+    var reply = ListLostReply.newBuilder();
+    names.tailMap(after, false).values().stream().limit(limit).forEach(reply::addNames);
     return reply.build();
   }
 }

@@ -13,6 +13,9 @@ import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.UnheardCopy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +47,15 @@ record NodeCalls(Network network, Duration timeout) {
   CompletableFuture<FollowReply> ping(NodeRecord node) {
     var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
     return network.call(node.address(), CopiesGrpc.getFollowMethod(), nothing, timeout);
+  }
+
+  CompletableFuture<RevokeReply> revoke(NodeRecord node, UnheardCopy copy) {
+    var request =
+        RevokeRequest.newBuilder()
+            .setNode(node.name())
+            .setSegment(copy.getSegment())
+            .setToken(copy.getCopy().getToken());
+    return network.call(node.address(), CopiesGrpc.getRevokeMethod(), request.build(), timeout);
   }
 
   CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {

@@ -80,7 +80,7 @@ public final class Repair implements AutoCloseable {
     this.environment = environment;
     this.leadership = leadership;
     this.balancer = new DiskBalancer(state, schedule.betweenRounds(), environment);
-    this.lost = new LostSegments(namespace);
+    this.lost = new LostSegments(state);
     this.mender =
         new RepairScheduler(
             namespace,
@@ -99,6 +99,11 @@ public final class Repair implements AutoCloseable {
     repeat("inventory", Duration.ofMillis(100), new Signal(environment), inventories::takeDue);
     repeat("surplus", SECOND, new Signal(environment), inventories::deleteSurplus);
     repeat("open-segments", SECOND, new Signal(environment), openSegments::sealStuck);
+    repeat(
+        "unheard",
+        SECOND,
+        new Signal(environment),
+        new UnheardCopyChecker(leadership, nodes)::askThoseThatAreBack);
     repeat("dead-nodes", SECOND, new Signal(environment), () -> fleet.callTheDead(nodes));
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }

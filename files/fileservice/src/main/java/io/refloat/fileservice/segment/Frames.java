@@ -11,11 +11,14 @@ import java.util.zip.CRC32C;
  * block of a file:
  *
  * <pre>
- * checksum (4) | payload's length (4) | number (8) | payload
+ * checksum (4) | payload's length (4) | lag (2) | number (6) | payload
  * </pre>
  *
  * The CRC32C covers the segment's id and the rest of the frame, so bytes that are whole but belong
  * elsewhere do not verify. The writer computes it; the node and the reader both check it.
+ *
+ * <p>The lag says that the entry which lies so far before this one had been acknowledged when this
+ * was sent. It is 0 if that is not known, as in files and before cluster version 6.
  */
 public final class Frames {
   public static final int HEADER_BYTES = 16;
@@ -28,7 +31,10 @@ public final class Frames {
   private static final int NUMBER_AT = 8;
 
   /** Enough for a log that takes a million entries a second for eight years. */
-  private static final int LIKELY_NUMBER_BITS = 48;
+  private static final int NUMBER_BITS = 48;
+
+  /** Leaves the sign bit, so that a header which has it set is refused. */
+  private static final long LAG_BITS = (long) Short.MAX_VALUE << NUMBER_BITS;
 
   private final ByteBuffer bytes;
   private final FrameRange range;
@@ -40,6 +46,12 @@ public final class Frames {
 
   /** Frames each payload, numbering them from {@code first}. */
   public static Frames encode(SegmentId segment, long first, List<ByteBuffer> payloads) {
+    return encode(segment, first, payloads, 0);
+  }
+
+  /** The same, for a log whose entries below {@code acknowledged} have been acknowledged. */
+  public static Frames encode(
+      SegmentId segment, long first, List<ByteBuffer> payloads, long acknowledged) {
     int size = 0;
     for (ByteBuffer payload : payloads) {
       size = Math.addExact(size, HEADER_BYTES + payload.remaining());
@@ -49,7 +61,11 @@ public final class Frames {
     long number = first;
     for (ByteBuffer payload : payloads) {
       int start = bytes.position();
-      bytes.putInt(0).putInt(payload.remaining()).putLong(number++).put(payload.duplicate());
+      long lag = acknowledged == 0 ? 0 : number - acknowledged + 1;
+      bytes.putInt(0).putInt(payload.remaining());
+      bytes
+          .putLong((lag > Short.MAX_VALUE ? 0 : lag << NUMBER_BITS) | number++)
+          .put(payload.duplicate());
       bytes.putInt(start, checksum.of(bytes, start, bytes.position() - start));
     }
     return new Frames(
@@ -65,20 +81,16 @@ public final class Frames {
     for (int size = sizeAt(bytes, 0);
         size > 0 && size <= bytes.limit() - at;
         size = sizeAt(bytes, at)) {
-      long number = bytes.getLong(at + NUMBER_AT);
+      long number = numberAt(bytes, at);
       boolean inOrder = next == ANY_NUMBER ? number >= 0 : number == next;
-      // No frame can have the highest number, since its range must end after it.
-      if (!inOrder
-          || number == Long.MAX_VALUE
-          || bytes.getInt(at) != checksum.of(bytes, at, size)) {
+      if (!inOrder || bytes.getInt(at) != checksum.of(bytes, at, size)) {
         break;
       }
       next = number + 1;
       at += size;
     }
     return new Frames(
-        bytes.limit(at),
-        at == 0 ? FrameRange.EMPTY : new FrameRange(at, bytes.getLong(NUMBER_AT), next));
+        bytes.limit(at), at == 0 ? FrameRange.EMPTY : new FrameRange(at, numberAt(bytes, 0), next));
   }
 
   /** The size that the frame at {@code at} claims, header and all; 0 if no frame can be there. */
@@ -92,9 +104,7 @@ public final class Frames {
 
   /** A quick test for one who searches damaged bytes. It rules out zeros, and nearly all noise. */
   public static boolean mayBeginAt(ByteBuffer untrusted, int at) {
-    return sizeAt(untrusted, at) > 0
-        && numberAt(untrusted, at) >>> LIKELY_NUMBER_BITS == 0
-        && untrusted.getLong(at) != 0;
+    return sizeAt(untrusted, at) > 0 && numberAt(untrusted, at) >= 0 && untrusted.getLong(at) != 0;
   }
 
   /** Of the segment's id alone, with which the checksum of each of its frames begins. */
@@ -104,7 +114,17 @@ public final class Frames {
 
   /** The number that the frame at {@code at} claims. Its header must be there. */
   public static long numberAt(ByteBuffer untrusted, int at) {
-    return untrusted.getLong(at + NUMBER_AT);
+    return untrusted.getLong(at + NUMBER_AT) & ~LAG_BITS;
+  }
+
+  /** These frames say that the entries below this had been acknowledged. 0 if they say nothing. */
+  public long acknowledgedEnd() {
+    long end = 0;
+    for (int at = 0; at < bytes.limit(); at += sizeAt(bytes, at)) {
+      int lag = bytes.getShort(at + NUMBER_AT);
+      end = lag == 0 ? end : Math.max(end, numberAt(bytes, at) - lag + 1);
+    }
+    return end;
   }
 
   /** Those of these frames whose number is below {@code end}, but at least the first. */

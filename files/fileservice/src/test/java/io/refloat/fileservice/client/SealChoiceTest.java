@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.RevokeReply.Standing;
@@ -23,9 +22,9 @@ class SealChoiceTest {
   private int nodes;
 
   @Test
-  void theShortestWitnessDecidesWhateverOtherCopiesSay() {
+  void oneWitnessIsEnoughButTheLongestCopyDecides() {
     assertThat(end(says(WITNESS, 7))).contains(7L);
-    assertThat(end(says(WITNESS, 7), says(WITNESS, 5), says(FOUND, 9))).contains(5L);
+    assertThat(end(says(WITNESS, 7), says(WITNESS, 5), says(FOUND, 9))).contains(9L);
     assertThat(end(says(FOUND, 2), says(MISSING, 0), says(WITNESS, 5))).contains(5L);
   }
 
@@ -55,7 +54,6 @@ class SealChoiceTest {
 
   /** It was put back to a snapshot of five entries, memory and all. Nine were acknowledged. */
   @Test
-  @KnownBug(id = "K34", failsWith = "Optional[5]")
   void oneRestoredMachineDoesNotOutweighTwoWholeCopies() {
     assertThat(endIfFiveAreOnRecord(says(WITNESS, 5), says(WITNESS, 9), says(WITNESS, 9)))
         .contains(9L);
@@ -69,7 +67,7 @@ class SealChoiceTest {
                 .needsCopying(SealChoiceTest::areTwo))
         .isTrue();
     assertThat(
-            choose(says(WITNESS, 2), says(FOUND, 5))
+            choose(says(WITNESS, 5), says(FOUND, 5))
                 .orElseThrow()
                 .needsCopying(SealChoiceTest::areTwo))
         .isFalse();
@@ -103,6 +101,6 @@ class SealChoiceTest {
   private Testimony says(Standing standing, int frames) {
     var node =
         new FileNodeInfo("node-" + nodes++, "rack", new Address("host", 1), 1, true, true, false);
-    return new Testimony(node, standing, new FrameRange(frames * 100L, 0, frames));
+    return new Testimony(node, standing, new FrameRange(frames * 100L, 0, frames), 0);
   }
 }

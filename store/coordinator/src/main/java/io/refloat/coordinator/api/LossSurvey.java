@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds what shards need and shared storage has lost. Its methods block, and fail with a {@link
@@ -45,20 +46,19 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
 
   /** Only what storage knows to be lost, which takes one call if that is nothing. */
   ListLossesReply glance() {
-    Map<String, List<Entries>> lost = unreadable();
+    List<LostData> lost = listLost();
     return lost.isEmpty()
         ? ListLossesReply.getDefaultInstance()
-        : LossReport.of(findingsIn(image(), lost, _ -> false));
+        : LossReport.of(findingsIn(image(), lost, Set.of(), _ -> false));
   }
 
   /**
    * Also takes those that {@link #unlisted} gave for lost, and looks at the end of each dead log.
    */
   Findings survey(Set<String> unlisted) {
-    Map<String, List<Entries>> lost = unreadable();
-    unlisted.forEach(path -> lost.put(path, List.of(Entries.ALL)));
+    List<LostData> lost = listLost();
     // A file is rightly deleted meanwhile, but only once the state no longer names it.
-    return findingsIn(image(), lost, this::lacksLastSpan);
+    return findingsIn(image(), lost, unlisted, this::lacksLastSpan);
   }
 
   /** Those of the paths that are lost, once storage has recorded what is given up with them. */
@@ -78,7 +78,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
   private List<Loss> among(Set<String> paths) {
     Set<String> unlisted = neededBy(image());
     unlisted.retainAll(paths);
-    unlisted.removeAll(unreadable().keySet());
+    listLost().forEach(it -> unlisted.remove(it.path().name()));
     unlisted.removeIf(path -> term.storage().list(path, "", 1).contains(new StoragePath(path)));
     return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
   }
@@ -125,17 +125,34 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
         .toList();
   }
 
-  private Map<String, List<Entries>> unreadable() {
-    var lost = new LinkedHashMap<String, List<Entries>>();
+  private List<LostData> listLost() {
+    var lost = new ArrayList<LostData>();
     List<LostData> page = term.storage().listLost("", PAGE);
     while (!page.isEmpty()) {
-      page.forEach(data -> lost.put(data.path().name(), data.entries()));
+      lost.addAll(page);
       page = term.storage().listLost(page.getLast().path().name(), PAGE);
     }
     return lost;
   }
 
   private Findings findingsIn(
+      ClusterImage image,
+      List<LostData> listed,
+      Set<String> unlisted,
+      Predicate<FencedWalState> lacksLastSpan) {
+    var lost = new LinkedHashMap<String, List<Entries>>();
+    listed.forEach(data -> lost.put(data.path().name(), data.entries()));
+    unlisted.forEach(path -> lost.put(path, List.of(Entries.ALL)));
+    // Their shards have gone on without those entries, and nothing records which shards they were.
+    Stream<Loss> cutShort =
+        listed.stream()
+            .filter(data -> !data.cutOff().isEmpty())
+            .map(data -> new Loss(Loss.Kind.LOG, data.path().name(), IncarnationId.NONE));
+    return new Findings(
+        image, Stream.concat(felt(image, lossesIn(image, lost, lacksLastSpan)), cutShort).toList());
+  }
+
+  private List<Loss> lossesIn(
       ClusterImage image,
       Map<String, List<Entries>> lost,
       Predicate<FencedWalState> lacksLastSpan) {
@@ -165,6 +182,11 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
         .filter(path -> path.startsWith(StorageLayout.SORTED_FILES))
         .sorted()
         .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, IncarnationId.NONE)));
+    return losses;
+  }
+
+  /** Those from which some shard suffers. */
+  private static Stream<Loss> felt(ClusterImage image, List<Loss> losses) {
     var index = new LossIndex(losses);
     Set<String> givenUp = givenUpRuns(image);
     Set<Loss> felt =
@@ -178,12 +200,9 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
     // A report is cut short, and what has been given up must not keep the rest out of it.
     Set<String> ordered = givenUpFiles(image);
     ordered.addAll(givenUp);
-    return new Findings(
-        image,
-        losses.stream()
-            .filter(felt::contains)
-            .sorted(Comparator.comparing(loss -> ordered.contains(loss.path())))
-            .toList());
+    return losses.stream()
+        .filter(felt::contains)
+        .sorted(Comparator.comparing(loss -> ordered.contains(loss.path())));
   }
 
   private static Set<String> givenUpFiles(ClusterImage image) {

@@ -19,7 +19,8 @@ public final class FramesFuzz implements FuzzTarget {
       Frames frames = Frames.validPrefix(SEGMENT, first, copy);
       FrameRange range = frames.range();
       assertThat(Frames.encode(SEGMENT, range.first(), frames.payloads()).bytes())
-          .isEqualTo(copy.slice(0, frames.bytes().remaining()));
+          .isEqualTo(withoutLags(frames));
+      assertThat(frames.acknowledgedEnd()).isLessThanOrEqualTo(range.end());
       assertThat(frames.below(range.first() + 1).payloads()).hasSizeLessThan(2);
     }
   }
@@ -29,6 +30,14 @@ public final class FramesFuzz implements FuzzTarget {
     List<ByteBuffer> payloads = List.of(ByteBuffer.allocate(3), ByteBuffer.allocate(0));
     ByteBuffer frames = Frames.encode(SEGMENT, 7, payloads).bytes();
     return List.of(FuzzTarget.bytesOf(frames));
+  }
+
+  private static ByteBuffer withoutLags(Frames frames) {
+    var bytes = ByteBuffer.wrap(FuzzTarget.bytesOf(frames.bytes()));
+    for (int at = 0; at < bytes.limit(); at += Frames.sizeAt(bytes, at)) {
+      bytes.putShort(at + Long.BYTES, (short) 0);
+    }
+    return withRightChecksums(bytes.array());
   }
 
   private static ByteBuffer withRightChecksums(byte[] input) {

@@ -46,6 +46,9 @@ public record LossListing(int total, List<File> files) {
     var table = new TextTable("PATH", "KIND", "TABLE", "START", "END");
     int rows = 0;
     for (File file : files) {
+      if (file.shards == 0 && rows++ < lines) {
+        table.row(file.path, "end of a log", "any that its writer had", "", "");
+      }
       for (Keys keys : file.keys) {
         if (rows++ < lines) {
           table.row(file.path, file.kind, keys.table, keys.start, keys.end);

@@ -7,6 +7,7 @@ import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.AcceptCutOffRequest;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
@@ -24,6 +25,7 @@ import io.refloat.protocol.files.RetireRequest;
 import io.refloat.protocol.files.SealRequest;
 import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.TrimRequest;
+import io.refloat.protocol.files.UnheardCopy;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.CountAbsence;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A command that has been checked. All that can be wrong with a command is found by {@link #of},
@@ -55,6 +58,8 @@ public interface CatalogChange {
       case FENCE -> fence(command.getFence());
       case SEAL -> seal(command.getSeal());
       case RECORD_ACKNOWLEDGED -> recordAcknowledged(command.getRecordAcknowledged());
+      case SETTLE_UNHEARD -> settleUnheard(command.getSettleUnheard());
+      case ACCEPT_CUT_OFF -> acceptCutOff(command.getAcceptCutOff());
       case TRIM -> trim(command.getTrim());
       case DELETE -> delete(command.getDelete());
       case ADVANCE_GENERATION -> advanceGeneration(command.getAdvanceGeneration());
@@ -121,8 +126,35 @@ public interface CatalogChange {
               // A slow sealer may have made its copy on a node that has since been switched off.
               .filter(seal -> !new Retirements(state).anyIsRetired(seal.nodes()))
               .toList();
+      List<Segment> wereOpen =
+          request.getSegmentsList().stream().filter(it -> isOpen(state, it)).toList();
       Outcome outcome = state.namespace().seal(path, log, valid);
+      wereOpen.stream().filter(it -> !isOpen(state, it)).forEach(it -> addUnheard(state, path, it));
       return request.getOmitLog() ? replyWithoutLog(outcome) : replyWithLog(outcome, state, path);
+    };
+  }
+
+  private static boolean isOpen(CatalogState state, Segment segment) {
+    return state.namespace().segment(SegmentId.of(segment.getId())) instanceof Open;
+  }
+
+  private static void addUnheard(CatalogState state, String path, Segment seal) {
+    var unheard =
+        UnheardCopy.newBuilder().setPath(path).setSegment(seal.getId()).setSealed(seal.getSealed());
+    seal.getUnheardList().forEach(copy -> state.unheard().add(unheard.setCopy(copy).build()));
+  }
+
+  private static CatalogChange settleUnheard(UnheardCopy heard) {
+    return state -> {
+      state.unheard().settle(heard);
+      return reply(Outcome.OK);
+    };
+  }
+
+  private static CatalogChange acceptCutOff(AcceptCutOffRequest request) {
+    return state -> {
+      state.unheard().acceptCutOff(Set.copyOf(request.getPathsList()));
+      return reply(Outcome.OK);
     };
   }
 

@@ -13,6 +13,7 @@ public final class CatalogState {
   private final Namespace namespace;
   private final Map<String, Generation> generations = new ConcurrentHashMap<>();
   private final Map<String, Absence> absences = new ConcurrentHashMap<>();
+  private final UnheardCopies unheard = new UnheardCopies();
   private volatile NodeTable nodes;
   private volatile Copysets copysets = Copysets.NONE;
   private volatile RepairPolicy repairPolicy = RepairPolicy.DEFAULT;
@@ -30,6 +31,10 @@ public final class CatalogState {
 
   public Namespace namespace() {
     return namespace;
+  }
+
+  public UnheardCopies unheard() {
+    return unheard;
   }
 
   public NodeTable nodes() {

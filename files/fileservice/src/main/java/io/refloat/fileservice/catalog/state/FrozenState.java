@@ -93,6 +93,7 @@ public final class FrozenState implements AutoCloseable {
             .setNames(state.namespace().size())
             .setNodesVersion(state.nodes().version())
             .setCopysets(state.copysets().toProto())
+            .addAllUnheard(state.unheard().all())
             .setRepair(state.repairPolicy().toProto());
     for (NodeRecord node : state.nodes().all()) {
       totals.addNodes(CatalogWire.of(node));
@@ -131,6 +132,7 @@ public final class FrozenState implements AutoCloseable {
             generations);
     state.setCopysets(new Copysets(totals.getCopysets()));
     state.setRepair(totals.getRepair());
+    totals.getUnheardList().forEach(state.unheard()::add);
     for (SnapshotBlock.Absence absence : totals.getAbsencesList()) {
       state.addAbsence(absence.getNode(), Duration.ofMillis(absence.getAnsweredAt()));
       state.endSilence(absence.getNode());

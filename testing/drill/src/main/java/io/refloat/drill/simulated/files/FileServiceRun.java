@@ -6,6 +6,8 @@ import io.refloat.drill.Violations;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.simulated.LoggedBugs;
 import io.refloat.drill.storage.workload.Workload;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.simulation.Simulation;
 import java.io.IOException;
@@ -75,6 +77,9 @@ final class FileServiceRun {
     log.info("This seed has {}", knobs);
     service = new SimulatedFileService(simulation, knobs, scratch);
     service.start();
+    try (FileService first = service.connect()) {
+      first.activate(ClusterVersion.NEWEST);
+    }
     audit = CopyAudit.start(service);
     var violations = new Violations();
     var waits = new MaskedWaits(simulation.driver(), knobs.timeouts(), appends, fences);

@@ -4,7 +4,6 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
@@ -134,7 +133,6 @@ class OldDisksTest {
 
   /** A sound catalog could have committed the length many times over in that time. */
   @Test
-  @KnownBug(id = "K34", failsWith = "Expecting code to raise a throwable")
   void aWriteIsOnRecordAfterAQuarterOfASecond() {
     run(
         it -> {
@@ -146,9 +144,8 @@ class OldDisksTest {
         });
   }
 
-  /** The writer has told the whole copy's node what was acknowledged, and it could keep that. */
+  /** The writer has told the whole copy's node what was acknowledged, and it has kept that. */
   @Test
-  @KnownBug(id = "K34", failsWith = "what is listed as lost")
   void aLossIsReportedWhenAWholeCopyReturnsAfterTheFence() {
     run(
         it -> {
@@ -170,6 +167,74 @@ class OldDisksTest {
 
           assertThat(it.client.listLost("", 9)).as("what is listed as lost").isNotEmpty();
         });
+  }
+
+  /** No frame follows it, so the node has saved the writer's word by itself. */
+  @Test
+  void soIsTheLossOfOneLastWriteUntilAnOperatorHasSeenItThoughTheLogIsDeleted() {
+    run(
+        it -> {
+          fenceWithoutTheLastWrites(it, 1, SECOND);
+          it.client.delete(LOG);
+          it.service.fileNodes.getLast().start();
+          it.await(10, status -> status.getRepair().getLost() > 0);
+          it.restartLeader();
+          assertThat(it.client.listLost("", 9)).containsExactly(cutOff(5, 6));
+
+          it.client.acceptLoss(Set.of(LOG));
+          it.assertNothingLostFor(SECOND.multipliedBy(3));
+        });
+  }
+
+  /** Each frame says that the one before it was acknowledged. Nothing says so of the last. */
+  @Test
+  void soIsTheLossOfWritesStraightBeforeThePowerCut() {
+    run(
+        it -> {
+          fenceWithoutTheLastWrites(it, 3, Duration.ZERO);
+          it.service.fileNodes.getLast().start();
+          it.await(10, status -> status.getRepair().getLost() > 0);
+          assertThat(it.client.listLost("", 9)).containsExactly(cutOff(5, 7));
+        });
+  }
+
+  @Test
+  void aWriteThatWasInFlightIsNoLoss() {
+    run(
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<FileNodeHost> behind = it.service.fileNodes.subList(0, 2);
+          save(behind);
+          behind.forEach(node -> node.process().pause());
+          var _ = writer.append(new byte[1]);
+          it.driver.sleep(Duration.ofMillis(20));
+          it.service.clients.getLast().kill();
+          cutThePower(it, behind);
+          start(behind);
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+          it.service.fileNodes.getLast().start();
+          it.assertNothingLostFor(SECOND.multipliedBy(10));
+        });
+  }
+
+  private static LostData cutOff(long first, long end) {
+    return new LostData(LOG, List.of(), List.of(new LostData.Entries(first, end)));
+  }
+
+  private static void fenceWithoutTheLastWrites(RepairScenario it, int writes, Duration thenIdle)
+      throws IOException, InterruptedException {
+    LogWriter writer = it.startLog(LOG, 5);
+    List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+    save(old);
+    killTheCatalog(it);
+    for (int i = 0; i < writes; i++) {
+      writer.append(new byte[1]).join();
+    }
+    it.driver.sleep(thenIdle);
+    it.service.clients.getLast().kill();
+    cutThePower(it, old);
+    start(old);
+    assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
   }
 
   private void run(RepairScenario.Script script) {

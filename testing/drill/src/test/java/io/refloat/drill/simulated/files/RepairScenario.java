@@ -2,6 +2,7 @@ package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
@@ -59,6 +60,7 @@ final class RepairScenario {
           CopyAudit.start(service);
           simulation.driver().sleep(SECOND.multipliedBy(3));
           var scenario = new RepairScenario(service);
+          scenario.client.activate(ClusterVersion.NEWEST);
           script.play(scenario);
           scenario.files.forEach(scenario::verify);
           service.release();
