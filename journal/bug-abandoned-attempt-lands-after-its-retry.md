@@ -4,7 +4,7 @@ Id: K18. Status: open in part.
 
 Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
 
-An attempt is no longer begun after its deadline where its delay can be measured. Of the rest, one case [follows from Bigtable's protocol](#what-is-bigtables-own), and others [have a cure](#what-has-a-cure).
+An attempt that its caller gave up on the way to the gateway is never begun, since the gateway [pings the caller first](#the-ping). [What is left](#what-is-left) needs a proxy, or a second delay.
 
 ## How it showed
 
@@ -32,6 +32,8 @@ We argued that the rest had no fix, because clients send nothing that they knew 
 Google's Java client, and so `bigtable-hbase`, sends `bigtable-client-attempt-epoch-usec`. With `grpc-timeout` that is an absolute deadline, on the caller's clock.
 
 ## From the caller to the gateway
+
+This was the first cure. Its refusals are now only for callers behind a proxy.
 
 `CallerClock` keeps, for each connection, the least difference between an attempt's arrival and its stated beginning. Whatever an attempt shows above that is taken off its timeout. The hard part is when the least may *rise*.
 
@@ -64,9 +66,9 @@ A request has no id, so only its deadline can tell them apart. We held that it c
 ## What has a cure
 
 [An independent test](independent-test-of-plain-use.md) found a case that the list lacks. A connection starts from equal clocks, so a clock that is *steadily* ahead hides as much delay in the connection's first write.
-A real gateway applied a delete that had a timeout of 5 s and was 6 s old, from a clock 10 s ahead. With a right clock it refused it. `HeldUpAttemptTest.theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline` is the known bug.
+A real gateway applied a delete that had a timeout of 5 s and was 6 s old, from a clock 10 s ahead. With a right clock it refused it. `HeldUpAttemptTest.theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline` shows it.
 
-The argument also assumed that only the caller's clock can bound an attempt's age. Neither of these needs it, and the gateway has neither:
+The argument also assumed that only the caller's clock can bound an attempt's age. Neither of these needs it, and the gateway had neither:
 
 | cure | covers | cost |
 |---|---|---|
@@ -81,7 +83,7 @@ The known bug's test then passed, as did the other seven of `HeldUpAttemptTest`.
 But announcing cookies is not returning them. With `setSimpleTimeoutNoRetriesDuration`, Google's Java client still announces them, and makes no second attempt that could carry one.
 With a right clock and a timeout of 10 s, it read a row, waited 5 s and wrote five times. All five writes got `UNAVAILABLE`, where none does today. "Start a connection from equal clocks again" took the cure out, and `SingleAttemptTest` keeps that client working.
 
-Today's rule fails the same client if its clock is *behind*. An hour behind, with a timeout of 4 s, it read a row, waited 3 s, and had five of five writes refused over 6 s. That is not fixed.
+Today's rule fails the same client if its clock is *behind*. An hour behind, with a timeout of 4 s, it read a row, waited 3 s, and had five of five writes refused over 6 s. The ping has fixed that.
 
 No other rule on a write's headers and arrival can do better. These two callers connect at 0 s, and the same bytes arrive from each at 20 s, with a timeout of 20 s:
 
@@ -98,11 +100,30 @@ We weighed three variants on paper.
 | Believe a caller after 3 s without a cookie | The first caller gets errors for 3 s, and two long delays in a row deceive the gateway |
 | Measure the clock on reads too | It leaves a connection whose first call is the write. Behind a proxy, one reader whose clock is ahead would get the first caller's writes refused |
 
-### The ping is the cure that is left
+### The ping
 
-Only a question that the caller's *transport* answers can tell those two apart without the program's help. It is not built, and how each client orders its reset and its answer is untested.
-It belongs in the port, in `base/protocol`, since the gateway never sees the HTTP/2 connection. `ForeignResets.watch` is already handed that connection, and could offer a ping through the transport's attributes.
-Writes that arrive together can share one. It would not replace `CallerClock`, which also tells the server how much time is left, and works through a proxy. Its round trip on every write should be measured first.
+Only a question that the caller's *transport* answers can tell those two apart without the program's help. So `GatewayCall.beginChange` waits for the answer to a `PING` that left after the request was whole.
+A caller that has given up has written its reset by then, and TCP delivers that first. gRPC's server has no call for a ping, so `Http2Pings` writes it through Netty and offers it in the connection's attributes.
+One is under way on a connection at a time, and the writes that arrive meanwhile share the next. An answer counts only at the end of the read that brought it, in case a client writes it ahead of a reset.
+
+It also settles the clock that is behind. An attempt that seems to have no time left is no longer refused: either its reset comes, or its clock was wrong. `SingleAttemptTest` has that case.
+`HeldUpOnTheWireTest` holds up the bytes of the real Node and Java clients, and delivers a delete half a second before its reset.
+
+We had hoped to delete the clock and the cookie. The clock stays because it tells the server how much time is left. The cookie stays because a proxy that ends HTTP/2 answers pings itself. It is used only for calls with a proxy's headers.
+
+## What is left
+
+In each row the gateway gets the same bytes at the same times, answers to pings included. It must apply the first, so it applies the second.
+
+| must be applied | lands late |
+|---|---|
+| A prompt write through a proxy, from Node's client or a clock that is right | One that was held up before the proxy, with its reset, from Node's client or a clock that is ahead by as much |
+| A prompt write from a clock that is behind, with retries off | One from a right clock that was held up before a proxy that adds no header. The cookie refused both; the ping takes both |
+| A prompt write with 20 s, from Node's client, which then takes 5 s to reach its server | The same after 19 s on its way to the gateway. Its caller still waits at the ping, and gives up a second later |
+
+The last is a caller that cancels at a moment which the gateway cannot know, like the first case of [Bigtable's own](#what-is-bigtables-own).
+Pings at short intervals would not tell that pair apart either: a caller that was frozen for 19 s and then writes looks the same, and Node's is whenever its program computes.
+`HeldUpAttemptTest` keeps the first row as the known bug.
 
 ## Other ways that we weighed for the part between a gateway and a server
 

@@ -1,11 +1,13 @@
 // Google's Node client, unchanged, against the gateway in BIGTABLE_EMULATOR_HOST.
 //   node client.js features     tables, writes, reads and filters
 //   node client.js rack-loss    its part in RackLossTest
+//   node client.js held-up      its part in HeldUpOnTheWireTest
 const assert = require('node:assert/strict');
 const {once} = require('node:events');
 const {Bigtable} = require('@google-cloud/bigtable');
 
 const instance = new Bigtable({projectId: 'p', metricsEnabled: false}).instance('i');
+const DEADLINE_EXCEEDED = 4;
 const UNIMPLEMENTED = 12;
 
 const keysOf = async (table, options) => (await table.getRows(options))[0].map(row => row.id);
@@ -109,8 +111,21 @@ async function rackLoss(rowCount) {
   console.log(`wrote ${await writing}`);
 }
 
-const [mode, rowCount] = process.argv.slice(2);
-(mode === 'features' ? features() : rackLoss(Number(rowCount))).then(
+async function heldUp(table) {
+  const row = instance.table(table).row('r');
+  assert.deepEqual(await row.exists(), [false]);
+  console.log('connected');
+  await once(process.stdin, 'data');
+  const onMatch = [{method: 'delete'}];
+  await assert.rejects(row.filter({all: true}, {onMatch, gaxOptions: {timeout: 2000}}), {code: DEADLINE_EXCEEDED});
+  console.log('gave up');
+  await once(process.stdin, 'data');
+  assert.deepEqual(await row.exists(), [true]);
+}
+
+const [mode, argument] = process.argv.slice(2);
+const modes = {features, 'rack-loss': () => rackLoss(Number(argument)), 'held-up': () => heldUp(argument)};
+modes[mode]().then(
   () => process.exit(0),
   failure => {
     console.error(failure);

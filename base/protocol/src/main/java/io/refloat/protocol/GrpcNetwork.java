@@ -19,6 +19,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
@@ -27,6 +28,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -49,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -169,15 +172,16 @@ public final class GrpcNetwork implements Network {
    * Serves another system's protocol, with the same TLS, roles and limit on connections as every
    * port. The services must not block, and must bound their own memory, for which {@code tracer}
    * sees every call's bytes as they arrive. Such callers cannot retry safely, so closing lets their
-   * calls end first.
+   * calls end first. Each connection has {@link CallerPings}.
    */
   public Listener listenForForeignCallers(
       Address address,
       List<ServerServiceDefinition> services,
       ServerStreamTracer.Factory tracer,
       ServerTransportFilter... filters) {
+    BiConsumer<ChannelPipeline, GrpcHttp2ConnectionHandler> prepare = ForeignResets::watch;
     NettyServerBuilder port =
-        serverFor(address, it -> Negotiators.preparing(it, ForeignResets::watch))
+        serverFor(address, it -> Negotiators.preparing(it, prepare.andThen(Http2Pings::offer)))
             .addStreamTracerFactory(tracer)
             .addServices(services);
     List.of(filters).forEach(port::addTransportFilter);

@@ -12,6 +12,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.protocol.CallerPings;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -76,10 +77,18 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
 
   /** A connection that several calls can share. */
   static Attributes connect(CallDispatcher gateway, String machine) {
+    return connect(gateway, machine, () -> CompletableFuture.completedFuture(true));
+  }
+
+  static Attributes connect(CallDispatcher gateway, String machine, CallerPings pings) {
     var from = InetSocketAddress.createUnresolved(machine, 1);
     return gateway
         .connections()
-        .transportReady(Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, from).build());
+        .transportReady(
+            Attributes.newBuilder()
+                .set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, from)
+                .set(CallerPings.OF_CONNECTION, pings)
+                .build());
   }
 
   /** Only the headers arrive. */

@@ -3,6 +3,7 @@ package io.refloat.gateway;
 import static io.grpc.Metadata.ASCII_STRING_MARSHALLER;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.FeatureFlags;
@@ -12,20 +13,25 @@ import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attempts that say when they began, by a clock that may be wrong, and have 20 s. */
 class HeldUpAttemptTest {
   @ParameterizedTest
-  @ValueSource(ints = {0, 3_600, -3_600})
-  void whateverTheCallersClockSaysOnlyWhatWasHeldUpIsRefused(int secondsAhead) {
+  @CsvSource({"0,false", "3600,false", "-3600,false", "0,true", "3600,true", "-3600,true"})
+  void whateverTheCallersClockSaysOnlyWhatWasHeldUpIsRefused(int secondsAhead, boolean proxy) {
     Simulation.run(
         1,
         simulation -> {
           var caller = new Caller(simulation);
           caller.secondsAhead = secondsAhead;
+          caller.behindProxy = proxy;
           caller.deliver("prompt", caller.beginAttempt());
           simulation.driver().sleep(ofMinutes(10));
 
@@ -41,23 +47,31 @@ class HeldUpAttemptTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstAttemptOfAConnectionIsNotAppliedAfterItsDeadline(boolean proxy) {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(0, proxy);
+  }
+
   @Test
-  void theFirstAttemptOfAConnectionIsNotAppliedAfterItsDeadline() {
-    assertTheFirstAttemptIsRefusedAtItsDeadline(0);
+  void theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline() {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(15, false);
   }
 
   @Test
   @KnownBug(id = "K18", failsWith = "Expecting empty but was: [\"held up\"]")
-  void theFirstAttemptOfACallerWhoseClockIsAheadIsNotAppliedAfterItsDeadline() {
-    assertTheFirstAttemptIsRefusedAtItsDeadline(15);
+  void norIsItIfItWasHeldUpBeforeAProxy() {
+    assertTheFirstAttemptIsRefusedAtItsDeadline(15, true);
   }
 
-  private static void assertTheFirstAttemptIsRefusedAtItsDeadline(long secondsAhead) {
+  private static void assertTheFirstAttemptIsRefusedAtItsDeadline(
+      long secondsAhead, boolean proxy) {
     Simulation.run(
         1,
         simulation -> {
           var caller = new Caller(simulation);
           caller.secondsAhead = secondsAhead;
+          caller.behindProxy = proxy;
           Metadata attempt = caller.beginAttempt();
           simulation.driver().sleep(ofSeconds(20));
 
@@ -91,6 +105,7 @@ class HeldUpAttemptTest {
         simulation -> {
           var caller = new Caller(simulation);
           caller.knowsCookies = cookies;
+          caller.behindProxy = true;
           simulation.driver().sleep(ofMinutes(10));
           caller.secondsAhead = -60;
 
@@ -110,11 +125,14 @@ class HeldUpAttemptTest {
     private final Attributes connection;
     long secondsAhead;
     boolean knowsCookies = true;
+    boolean behindProxy;
+    private CompletableFuture<Boolean> pingAnswer = new CompletableFuture<>();
+    private final Map<Metadata, Long> beganNanos = new HashMap<>();
 
     Caller(Simulation simulation) {
       store = new SimulatedGateways(simulation);
       gateway = store.add("gateway", 16 << 20);
-      connection = HeldStream.connect(gateway, "client");
+      connection = HeldStream.connect(gateway, "client", () -> pingAnswer);
     }
 
     Metadata beginAttempt() {
@@ -125,14 +143,30 @@ class HeldUpAttemptTest {
       headers.put(key("grpc-timeout"), "20S");
       headers.put(key("bigtable-client-attempt-epoch-usec"), Long.toString(micros));
       headers.put(key("bigtable-features"), Base64.getUrlEncoder().encodeToString(features));
+      if (behindProxy) {
+        headers.put(key("x-forwarded-for"), "caller");
+      }
+      beganNanos.put(headers, store.nodeOf("gateway").nanos());
       return headers;
     }
 
+    /** A reset that follows the attempt is held up for a second more. A proxy sees none. */
     void deliver(String value, Metadata headers) throws Exception {
-      SimulatedGateways.begin(gateway, SimulatedGateways.set(value), connection, headers)
-          .arrive()
-          .status
-          .get();
+      var node = store.nodeOf("gateway");
+      boolean givenUp = node.since(requireNonNull(beganNanos.get(headers))).toSeconds() >= 20;
+      pingAnswer = new CompletableFuture<>();
+      HeldStream<?> stream =
+          SimulatedGateways.begin(gateway, SimulatedGateways.set(value), connection, headers)
+              .arrive();
+      if (givenUp && !behindProxy) {
+        node.sleep(ofSeconds(1));
+        stream.hangUp();
+        pingAnswer.complete(true);
+        node.sleep(ofSeconds(1));
+      } else {
+        pingAnswer.complete(true);
+        stream.status.get();
+      }
     }
 
     private static Metadata.Key<String> key(String name) {

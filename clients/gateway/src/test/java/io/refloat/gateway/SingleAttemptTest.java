@@ -7,15 +7,18 @@ import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With its retries off, Google's Java client still says that it returns cookies, but cannot. */
 class SingleAttemptTest extends BigtableTestCase {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  @Test
-  void aClientThatNeverRetriesCanWriteOnAConnectionThatHasOnlyRead() throws Exception {
-    var settings = GatewayCluster.settingsFor(cluster.address());
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void aClientThatNeverRetriesCanWriteOnAConnectionThatHasOnlyRead(int hoursAhead)
+      throws Exception {
+    var settings = new WrongClock(Duration.ofHours(hoursAhead)).settingsFor(cluster.address());
     settings.stubSettings().mutateRowSettings().setSimpleTimeoutNoRetriesDuration(TIMEOUT);
     var refusals = new ArrayList<String>();
     try (BigtableDataClient client = BigtableDataClient.create(settings.build())) {

@@ -161,6 +161,10 @@ public final class CallDispatcher {
         whole.close();
       } else {
         call.noteArrived();
+        if (WRITES.contains(endpoint.name)) {
+          // The answer can then travel while the request is parsed.
+          var _ = call.pingCaller();
+        }
         environment.start(endpoint.name, () -> endpoint.serve(whole, call));
       }
     }

@@ -54,6 +54,18 @@ final class CallerClock {
     return Duration.of(difference - offsetMicros, ChronoUnit.MICROS);
   }
 
+  /**
+   * The same for a caller that will show by a ping that it still waits. An attempt that seems older
+   * than its connection then tells only that the clock is behind.
+   */
+  synchronized Duration likelyDelayOf(long beganMicros, long arrivedNanos) {
+    long difference = micros(arrivedNanos) - beganMicros;
+    if (difference - offsetMicros > micros(arrivedNanos - connectedNanos)) {
+      offsetMicros = difference;
+    }
+    return delayOf(beganMicros, arrivedNanos, OptionalLong.empty());
+  }
+
   synchronized void noteOnTime() {
     lateSinceNanos = OptionalLong.empty();
   }

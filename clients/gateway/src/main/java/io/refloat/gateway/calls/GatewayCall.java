@@ -14,6 +14,7 @@ import io.grpc.internal.GrpcUtil;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.gateway.calls.CallMemory.Reservation;
+import io.refloat.protocol.CallerPings;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
@@ -54,7 +55,10 @@ public final class GatewayCall {
 
   private final ClientLibrary library;
   private final Environment environment;
-  private final Signal writable;
+
+  /** Raised when the stream has room, the ping is answered or the call ends. */
+  private final Signal news;
+
   private final AtomicLong steps = new AtomicLong();
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private volatile Context.@Nullable CancellableContext context;
@@ -65,6 +69,7 @@ public final class GatewayCall {
 
   // Guarded by this, since gRPC's calls are not safe to share.
   private @Nullable ServerCall<?, MessageLite> stream;
+  private @Nullable CompletableFuture<?> ping;
   private long sentBytes;
   private int lastResponseBytes;
   private boolean sentHeaders;
@@ -76,7 +81,7 @@ public final class GatewayCall {
     onStream = account.reserve();
     forCopy = account.reserve();
     this.environment = environment;
-    writable = new Signal(environment);
+    news = new Signal(environment);
     beganNanos = environment.nanos();
   }
 
@@ -124,8 +129,16 @@ public final class GatewayCall {
     }
   }
 
-  /** Comes before anything that has an effect. Until then the call may be told that it had none. */
+  /**
+   * Comes before anything that has an effect. Until then the call may be told that it had none. The
+   * first waits for proof that the caller had not given up when its request arrived.
+   */
   public void beginChange() {
+    CompletableFuture<?> answer = pingCaller();
+    while (!answer.isDone()) {
+      checkAlive();
+      stallWhile(news::await);
+    }
     // After a pause this thread may run before the timer does.
     if (timeLeft().filter(left -> !left.isPositive()).isPresent()) {
       finish(LATE);
@@ -135,6 +148,16 @@ public final class GatewayCall {
       beganChange = true;
     }
     account.grantFullPatience();
+  }
+
+  /** Pings once. A caller that has given up sent its reset before it could answer. */
+  synchronized CompletableFuture<?> pingCaller() {
+    if (ping == null) {
+      Attributes connection = Objects.requireNonNull(stream).getAttributes();
+      ping = Objects.requireNonNull(connection.get(CallerPings.OF_CONNECTION)).ping();
+      var _ = ping.thenRun(news::raise);
+    }
+    return ping;
   }
 
   /** Completes when the call has ended, in whatever way. */
@@ -162,7 +185,7 @@ public final class GatewayCall {
   /** Waits until the caller has taken what was sent before. */
   void send(MessageLite response) {
     while (!trySend(response)) {
-      stallWhile(writable::await);
+      stallWhile(news::await);
     }
   }
 
@@ -200,7 +223,7 @@ public final class GatewayCall {
   }
 
   void noteWritable() {
-    writable.raise();
+    news.raise();
   }
 
   /** The copy of a request that has arrived is about to be made, and paid for by its maker. */
@@ -230,7 +253,7 @@ public final class GatewayCall {
       stream.close(ended, trailers);
     }
     end.complete(true);
-    writable.raise();
+    news.raise();
   }
 
   /** Takes the caller's timeout away from gRPC, which would end the call by a bare reset. */
@@ -324,7 +347,7 @@ public final class GatewayCall {
         onStream.close();
         forCopy.close();
         end.complete(true);
-        writable.raise();
+        news.raise();
       }
     };
   }

@@ -14,17 +14,21 @@ import io.grpc.protobuf.StatusProto;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
- * Finds how much of its timeout an attempt has spent on its way here. One that seems to have spent
- * most of it may only have a clock that is behind. It is asked to come again at once with a cookie,
- * which proves that the next attempt is no older than this answer.
+ * Finds how much of its timeout an attempt has spent on its way here. One that seems late may only
+ * have a clock that is behind, which {@link GatewayCall#beginChange} settles by a ping. But a proxy
+ * answers pings itself. Its callers are asked to come again at once with a cookie, which proves
+ * that the next attempt is no older than this answer.
  */
 final class LateAttempts {
   private static final Metadata.Key<String> BEGAN = key("bigtable-client-attempt-epoch-usec");
   private static final Metadata.Key<String> FEATURES = key("bigtable-features");
+  private static final List<Metadata.Key<String>> OF_PROXIES =
+      List.of(key("x-forwarded-for"), key("x-forwarded-proto"), key("forwarded"), key("via"));
 
   /** Far beyond any clock, and far from overflowing. */
   private static final long LATEST_MICROS = 1L << 61;
@@ -42,13 +46,18 @@ final class LateAttempts {
     cookie = key("x-goog-cbt-cookie-" + Long.toHexString(environment.secureRandom().nextLong()));
   }
 
-  /** What was left of the timeout on arrival. Throws the answer to an attempt that seems late. */
+  /** What was left of the timeout on arrival. Throws the answer to one that must come again. */
   Duration timeLeft(Duration timeout, long arrivedNanos, Metadata headers, Attributes connection) {
     long began = number(headers, BEGAN).orElse(-1);
     if (began < 0 || began > LATEST_MICROS) {
       return timeout;
     }
     CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
+    if (OF_PROXIES.stream().noneMatch(headers::containsKey)) {
+      Duration left = timeout.minus(clock.likelyDelayOf(began, arrivedNanos));
+      // With no time left, either the caller has given up or its clock tells nothing.
+      return left.isPositive() ? left : timeout;
+    }
     Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie));
     if (delay.compareTo(timeout.dividedBy(2)) <= 0) {
       clock.noteOnTime();
