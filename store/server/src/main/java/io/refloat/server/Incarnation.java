@@ -79,7 +79,8 @@ final class Incarnation {
             cache,
             process.budget(),
             heldTables,
-            settings.shardSettings());
+            settings.shardSettings(),
+            process.network().version()::allows);
     memory =
         new MemtableAccounting(
             process.environment(),

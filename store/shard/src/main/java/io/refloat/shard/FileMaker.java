@@ -9,6 +9,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionFilter;
 import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.compaction.Garbage;
 import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.ReadScope;
@@ -80,20 +81,18 @@ final class FileMaker {
       WriteHistorySnapshot checkpoint,
       BooleanSupplier cancelled,
       LongConsumer pace) {
-    Inputs inputs = scope -> plan.inputs().stream().map(it -> it.uncachedCursor(scope)).toList();
+    Garbage garbage = garbage();
+    List<SortedFile> read =
+        plan.inputs().stream()
+            .filter(it -> !garbage.mayBeDropped(it, checkpoint.horizons()))
+            .toList();
+    Inputs inputs = scope -> read.stream().map(it -> it.uncachedCursor(scope)).toList();
     try (var meter =
         plan.canBeHalved()
             ? MemoryMeter.limited(context.budget(), Use.COMPACTION)
             : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
-      long bytes = plan.inputs().stream().mapToLong(it -> it.ref().bytes()).sum();
-      return write(
-          inputs,
-          meter,
-          FileLayout.of(blockBytes(), bytes),
-          plan.reach(),
-          checkpoint,
-          cancelled,
-          pace);
+      long bytes = read.stream().mapToLong(it -> it.ref().bytes()).sum();
+      return write(inputs, meter, context.layout(bytes), plan.reach(), checkpoint, cancelled, pace);
     }
   }
 
@@ -104,8 +103,7 @@ final class FileMaker {
       WriteHistorySnapshot checkpoint,
       BooleanSupplier cancelled) {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
-      return write(
-          inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled, UNPACED);
+      return write(inputs, meter, context.layout(0), reach, checkpoint, cancelled, UNPACED);
     }
   }
 
@@ -175,6 +173,11 @@ final class FileMaker {
     Schema schema = host.schema();
     ClusterInstant agreed = host.agreed();
     return () -> new CompactionFilter(schema, agreed, Horizons.NONE, reach);
+  }
+
+  /** As of now. */
+  Garbage garbage() {
+    return new Garbage(host.schema(), host.agreed());
   }
 
   int blockBytes() {

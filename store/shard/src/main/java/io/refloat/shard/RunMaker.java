@@ -119,6 +119,7 @@ final class RunMaker {
     Horizons horizons = history.horizons();
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
       return format.make(
+          context.layout(0),
           after,
           depth,
           writer ->

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -279,6 +280,11 @@ public final class Shard {
    */
   public void flush() throws InterruptedException {
     upkeep.flush(inFlight::isAbandoned);
+  }
+
+  /** Whether much is dead that only a flush would let it get rid of. Cheap. */
+  public boolean needsFlushForGarbage() {
+    return upkeep.needsFlushForGarbage();
   }
 
   /** Whether {@link #compact} would do anything. Cheap. */

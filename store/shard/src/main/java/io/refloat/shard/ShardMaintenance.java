@@ -1,8 +1,11 @@
 package io.refloat.shard;
 
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.compaction.CompactionPlan;
+import io.refloat.shard.compaction.CompactionPolicy;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.compaction.Garbage;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
@@ -32,6 +35,7 @@ final class ShardMaintenance {
   private final ReadPath contents;
   private final WritePath writes;
   private final FileMaker files;
+  private final CompactionPolicy policy;
   private final Lock flushing = new ReentrantLock();
   private final Lock compacting = new ReentrantLock();
 
@@ -43,6 +47,9 @@ final class ShardMaintenance {
 
   private volatile Flushed flushed;
 
+  /** The unflushed tombstones that were last found not to be worth a flush. */
+  private volatile TombstoneCounts tooFew = TombstoneCounts.NONE;
+
   /** What a flush that failed had come to, so that the next writes no spill again. */
   private @Nullable RecoveredEdits partlySpilled;
 
@@ -52,6 +59,7 @@ final class ShardMaintenance {
     this.contents = contents;
     this.writes = writes;
     this.files = files;
+    this.policy = new CompactionPolicy(files.blockBytes());
     this.flushed = new Flushed(0, !inherits);
   }
 
@@ -130,7 +138,18 @@ final class ShardMaintenance {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    return CompactionPlan.of(contents.current().files(), files.blockBytes());
+    return policy.plan(contents.current().files(), files.garbage());
+  }
+
+  boolean needsFlushForGarbage() {
+    TombstoneCounts unflushed = writes.unflushedTombstones();
+    if (unflushed.equals(tooFew)) {
+      return false;
+    }
+    boolean isWorthIt =
+        policy.isWorthFlushing(unflushed, contents.current().files(), files.garbage());
+    tooFew = isWorthIt ? TombstoneCounts.NONE : unflushed;
+    return isWorthIt;
   }
 
   void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
@@ -179,9 +198,11 @@ final class ShardMaintenance {
 
   private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
+    Garbage garbage = files.garbage();
     writes.horizons().raiseToAgreedTime();
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
+    policy.compacted(plan, output, garbage);
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
     List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
     unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));

@@ -3,6 +3,7 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.edit.EditBuilder;
 import io.refloat.shard.edit.EditHeader;
 import io.refloat.shard.edit.HistoryEntry;
@@ -67,6 +68,7 @@ final class WritePath {
   private long frozenThrough;
   private volatile long lastCounter;
   private volatile long retryMemoryBytes;
+  private volatile TombstoneCounts unflushedTombstones = TombstoneCounts.NONE;
   private boolean stopped;
 
   WritePath(
@@ -246,6 +248,7 @@ final class WritePath {
     horizons.cover(expiry);
     byte[] bytes = builder.encode(nextSequence());
     boolean putsExpiredCells = horizons.notePuts(builder);
+    unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     Outcome.Decided outcome = builder.outcome();
     append(bytes, new EditHeader(change.id(), outcome, timestamp));
     if (putsExpiredCells) {
@@ -299,6 +302,7 @@ final class WritePath {
     lock.lock();
     try {
       long through = freeze();
+      unflushedTombstones = TombstoneCounts.NONE;
       contents.replace(sources -> sources.withUnflushed(all -> all.withTakenThrough(through)));
       return checkpoint();
     } finally {
@@ -341,6 +345,10 @@ final class WritePath {
 
   long lastCounter() {
     return lastCounter;
+  }
+
+  TombstoneCounts unflushedTombstones() {
+    return unflushedTombstones;
   }
 
   long retryMemoryBytes() {

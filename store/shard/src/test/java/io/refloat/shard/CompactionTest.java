@@ -70,7 +70,8 @@ class CompactionTest {
 
   @Test
   void aTombstoneStaysWhileAnOlderFileIsLeftOut() throws InterruptedException {
-    flush("r", put("f:a", "deleted"), bulk("f:large", 1 << 20, 1));
+    IntStream.range(0, 16).forEach(i -> shard.write("kept " + i, bulk("f:large", 1 << 16, i)));
+    flush("r", put("f:a", "deleted"));
     flush("r", new Mutation.DeleteRow());
 
     shard.compact();

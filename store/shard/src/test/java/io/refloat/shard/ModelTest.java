@@ -3,6 +3,7 @@ package io.refloat.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.NaiveTable;
 import io.refloat.shard.fixture.RandomRequests;
@@ -69,6 +70,13 @@ class ModelTest {
     }
   }
 
+  @Test
+  void andWhenTheClusterIsUpgradedHalfway() throws InterruptedException {
+    for (long seed = 0; seed < 20; seed++) {
+      new Trial(new SplittableRandom(seed), true).runWithAnUpgrade();
+    }
+  }
+
   private static final class Trial {
     private final boolean withRuns;
     private final RandomGenerator random;
@@ -100,6 +108,13 @@ class ModelTest {
 
     void run() throws InterruptedException {
       run(STEPS);
+    }
+
+    void runWithAnUpgrade() throws InterruptedException {
+      cluster.runAt(ClusterVersion.ROLLING_UPGRADES);
+      run(STEPS / 2);
+      cluster.runAt(ClusterVersion.NEWEST);
+      run(STEPS / 2);
     }
 
     /** Each part ends by reading everything, so all that has expired is then gone for good. */

@@ -30,6 +30,7 @@ enum FuzzTargets {
   EDIT(EditFuzz::new),
   BLOCK(BlockFuzz::new),
   SORTED_FILE(SortedFileFuzz::asFile),
+  SUMMARIZED_FILE(SortedFileFuzz::asFileWithSummary),
   RUN(SortedFileFuzz::asRun),
   DEDUP_TABLE(DedupTableFuzz::new),
   MANIFEST(ManifestFuzz::new),

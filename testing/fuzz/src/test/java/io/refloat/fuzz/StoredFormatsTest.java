@@ -14,6 +14,7 @@ class StoredFormatsTest {
     "EDIT,               6, c7de1486",
     "BLOCK,              6, ca66ba06",
     "SORTED_FILE,        6, 066fd1d9",
+    "SUMMARIZED_FILE,    6, d7a7b5d9",
     "DEDUP_TABLE,        6, e8264628",
     "MANIFEST,           6, 9c999c05",
     "LOCATOR,            6, 831bedc8",

@@ -36,6 +36,9 @@ public final class MaintenanceScheduler {
   /** What is flushed for its age alone waits this many times as long while there is a backlog. */
   private static final int LONGER_WHEN_BUSY = 6;
 
+  /** Deletes that free much space wait this part of the usual age: by default, half a minute. */
+  private static final int SOONER_FOR_GARBAGE = 60;
+
   /** What waited for a recovery has been answered after this long, or has run out of time. */
   private static final Duration LONGEST_BACKLOG = Duration.ofMinutes(1);
 
@@ -259,8 +262,13 @@ public final class MaintenanceScheduler {
    * compaction. And it lets a backlog go first.
    */
   private boolean isOld(ShardSample sight, long now, StorageSpace space, boolean busy) {
-    long age = thresholds.ageNanosOf(sight.hosted().epoch());
     FlushTracker ledger = sight.hosted().ledger();
+    long usual = thresholds.ageNanosOf(sight.hosted().epoch());
+    long early = usual / SOONER_FOR_GARBAGE;
+    long age =
+        ledger.hasUnwrittenFromBefore(now - early) && sight.shard().needsFlushForGarbage()
+            ? early
+            : usual;
     return space.isFull()
         ? ledger.hasUnwrittenChanges()
             && ledger.hasUnwrittenFromBefore(now - Math.min(age, OLDEST_ON_FULL_DISKS.toNanos()))

@@ -23,8 +23,7 @@ public record CompactionPlan(List<SortedFile> inputs, CompactionScope reach) {
     if (files.size() < FEWEST_INPUTS) {
       return null;
     }
-    List<SortedFile> byAge =
-        files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
+    List<SortedFile> byAge = byAge(files);
     long[] sizes =
         byAge.stream()
             .mapToLong(file -> Math.max(file.ref().bytes(), SMALL_FILE_BLOCKS * blockBytes))
@@ -44,9 +43,12 @@ public record CompactionPlan(List<SortedFile> inputs, CompactionScope reach) {
 
   /** These of a shard's files, whatever their sizes and however few. */
   public static CompactionPlan ofAll(List<SortedFile> inputs, List<SortedFile> files) {
-    List<SortedFile> byAge =
-        inputs.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
-    return new CompactionPlan(byAge, CompactionScope.of(inputs, files));
+    return new CompactionPlan(byAge(inputs), CompactionScope.of(inputs, files));
+  }
+
+  /** The oldest first. */
+  static List<SortedFile> byAge(List<SortedFile> files) {
+    return files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
   }
 
   public boolean canBeHalved() {

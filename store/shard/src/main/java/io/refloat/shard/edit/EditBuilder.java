@@ -3,6 +3,7 @@ package io.refloat.shard.edit;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.model.Change;
@@ -137,6 +138,14 @@ public final class EditBuilder {
       }
     }
     return lowest;
+  }
+
+  public TombstoneCounts addTombstonesTo(TombstoneCounts others) {
+    TombstoneCounts sum = others;
+    for (NewCell cell : cells) {
+      sum = sum.plus(cell.kind());
+    }
+    return sum;
   }
 
   /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */

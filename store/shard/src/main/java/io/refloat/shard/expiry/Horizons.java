@@ -37,6 +37,19 @@ public record Horizons(List<Horizon> all) {
     return false;
   }
 
+  /**
+   * Whether one of them hides every put of a family in these rows, up to an edit and a timestamp.
+   */
+  public boolean hideAll(int family, KeyRange rows, Sequence newest, long highestTimestamp) {
+    return all.stream()
+        .anyMatch(
+            it ->
+                it.family() == family
+                    && highestTimestamp < it.oldestKeptMicros()
+                    && newest.isBefore(it.loggedAt())
+                    && it.rows().covers(rows));
+  }
+
   /** Those that hide what either does. */
   public Horizons plus(Horizons others) {
     var kept = new ArrayList<>(all);

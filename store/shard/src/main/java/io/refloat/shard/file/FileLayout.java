@@ -1,5 +1,8 @@
 package io.refloat.shard.file;
 
+import io.refloat.environment.ClusterVersion;
+import java.util.function.Predicate;
+
 /**
  * The sizes by which a sorted file is written. A reader needs none of them.
  *
@@ -7,14 +10,31 @@ package io.refloat.shard.file;
  * whether the cache is enough. They get thinner filters, and sections that are cheaper to miss.
  *
  * @param blockBytes of a block of cells, before compression
+ * @param format as the footer gives it
  */
-public record FileLayout(int blockBytes, boolean large) {
+public record FileLayout(int blockBytes, boolean large, int format) {
   private static final int LARGE_FILE_BLOCKS = 1 << 10;
   private static final int MOST_BITS_PER_ROW = 10;
   private static final int FEWEST_BITS_PER_ROW = 4;
 
   /** Between those two, a large file's filter takes this part of what it filters. */
   private static final int BYTES_PER_FILTER_BYTE = 256;
+
+  /** In the newest format. */
+  public FileLayout(int blockBytes, boolean large) {
+    this(blockBytes, large, Footer.FORMAT);
+  }
+
+  /** In the newest format that every node can read. */
+  public FileLayout allowedBy(Predicate<ClusterVersion> version) {
+    return version.test(ClusterVersion.V6)
+        ? this
+        : new FileLayout(blockBytes, large, Footer.FORMAT_OF_VERSION_5);
+  }
+
+  boolean isOfVersion5() {
+    return format == Footer.FORMAT_OF_VERSION_5;
+  }
 
   /** For a file that is made of so many stored bytes. */
   public static FileLayout of(int blockBytes, long inputBytes) {

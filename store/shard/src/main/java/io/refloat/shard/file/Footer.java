@@ -18,16 +18,25 @@ record Footer(
     Sequence oldest,
     Sequence newest,
     Sequence checkpointAsOf,
-    long pickedTimestamp) {
+    long pickedTimestamp,
+    int format) {
   static final int BYTES = 96;
 
   private static final int CHECKED_BYTES = 80;
 
   /** Format 1 had no chunks and two levels of index. It is read as any other. */
-  static final int FORMAT = 2;
+  static final int FORMAT_OF_VERSION_5 = 2;
+
+  /** Adds the summary, bounds in the index, and other forms of blocks. */
+  static final int FORMAT = 3;
 
   /** "RefloatS". */
   private static final long MARK = 0x5265666c6f617453L;
+
+  /** It fills the space between the history and the footer. */
+  boolean hasSummary() {
+    return format > FORMAT_OF_VERSION_5;
+  }
 
   byte[] encode() {
     var out = new ByteWriter(BYTES);
@@ -38,8 +47,8 @@ record Footer(
       out.writeLong(sequence.counter());
     }
     out.writeLong(pickedTimestamp);
-    out.writeInt(ByteReader.checksum(out.array(), 0, CHECKED_BYTES));
-    out.writeInt(FORMAT);
+    out.writeInt(checksum(out.array(), 0, format));
+    out.writeInt(format);
     out.writeLong(MARK);
     return out.toArray();
   }
@@ -59,7 +68,7 @@ record Footer(
     if (format < 1 || format > FORMAT) {
       throw new CorruptDataException("it has the unknown format " + format);
     }
-    if (ByteReader.checksum(stored.array(), from, from + CHECKED_BYTES) != checksum) {
+    if (checksum(stored.array(), from, format) != checksum) {
       throw new CorruptDataException("its footer fails its checksum");
     }
     var in = new ByteReader(stored.array(), from, from + CHECKED_BYTES);
@@ -69,10 +78,17 @@ record Footer(
         sequence(in),
         sequence(in),
         sequence(in),
-        in.readLong());
+        in.readLong(),
+        format);
   }
 
   private static Sequence sequence(ByteReader in) {
     return new Sequence(in.readLong(), in.readLong());
+  }
+
+  /** It covers the format too, except for the first two, which are read alike. */
+  private static int checksum(byte[] bytes, int from, int format) {
+    return ByteReader.checksum(bytes, from, from + CHECKED_BYTES)
+        + (format > FORMAT_OF_VERSION_5 ? format : 0);
   }
 }

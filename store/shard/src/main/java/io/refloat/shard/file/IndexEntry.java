@@ -2,6 +2,7 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 sealed interface IndexEntry {
   /** Far more than the longest keys need in the largest file. Only damage makes a deeper tree. */
   int MOST_LEVELS = 32;
+
+  /** In the tag of an entry that ends with the bounds of its cells. */
+  int HAS_BOUNDS = 4;
+
+  /** A bound on timestamps is rounded up to about eight seconds, which leaves four bytes. */
+  int DROPPED_TIME_BITS = 23;
 
   BlockHandle extent();
 
@@ -36,11 +43,23 @@ sealed interface IndexEntry {
   static IndexEntry of(StoredCell entry) {
     ByteReader in = entry.value();
     int tag = in.readByte();
-    if (tag == 0) {
-      return ofFormat1(entry.value());
+    return tag == 0 ? ofFormat1(entry.value()) : read(tag, in);
+  }
+
+  /** Of all the cells to which an entry leads. */
+  static CellBounds boundsOf(StoredCell entry) {
+    ByteReader in = entry.value();
+    int tag = in.readByte();
+    if ((tag & HAS_BOUNDS) == 0) {
+      return CellBounds.UNKNOWN;
     }
+    var _ = read(tag, in);
+    return new CellBounds(in.readSigned(), ((in.readVarLong() + 1) << DROPPED_TIME_BITS) - 1);
+  }
+
+  private static IndexEntry read(int tag, ByteReader in) {
     var extent = new BlockHandle(in.readVarLong(), in.readVarInt());
-    return switch (tag) {
+    return switch (tag & ~HAS_BOUNDS) {
       case 1 -> new Block(extent);
       case 2 -> new Section(extent, new BlockHandle(extent.end(), in.readVarInt()));
       case 3 -> new Subtree(extent);
@@ -56,7 +75,7 @@ sealed interface IndexEntry {
       boolean fits =
           cell.value().readByte() == 0
               ? bytes == (entry instanceof Block ? 1 : 2) * (Long.BYTES + Integer.BYTES)
-              : bytes == entry.encode().remaining();
+              : bytes == entry.encode(boundsOf(cell)).remaining();
       return fits && entry.extent().length() > BlockCodec.HEADER_BYTES ? entry.extent() : null;
     } catch (CorruptDataException _) {
       return null;
@@ -69,18 +88,26 @@ sealed interface IndexEntry {
     return in.remaining() == 0 ? new Block(extent) : new Section(extent, BlockHandle.read(in), 1);
   }
 
-  default ByteReader encode() {
-    var out = new ByteWriter(20);
-    out.writeByte(
+  default ByteReader encode(CellBounds bounds) {
+    var out = new ByteWriter(32);
+    long time = bounds.highestTimestamp() >>> DROPPED_TIME_BITS;
+    boolean hasBounds = bounds.families() != -1 || time != Long.MAX_VALUE >>> DROPPED_TIME_BITS;
+    int tag =
         switch (this) {
           case Block _ -> 1;
           case Section _ -> 2;
           case Subtree _ -> 3;
-        });
+        };
+    out.writeByte(tag | (hasBounds ? HAS_BOUNDS : 0));
+
     out.writeVarLong(extent().offset());
     out.writeVarLong(extent().length());
     if (this instanceof Section section) {
       out.writeVarLong(section.filter().length());
+    }
+    if (hasBounds) {
+      out.writeSigned(bounds.families());
+      out.writeVarLong(time);
     }
     return out.reader();
   }

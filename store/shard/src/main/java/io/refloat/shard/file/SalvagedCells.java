@@ -39,6 +39,7 @@ public final class SalvagedCells {
   private final List<Ending> endings = new ArrayList<>();
   private @Nullable StoredCell last;
 
+  /** {@code offset} is where the history ends. */
   private record Ending(long offset, Footer footer) {}
 
   private SalvagedCells(
@@ -77,17 +78,19 @@ public final class SalvagedCells {
     var search = new BlockSearch(stretch, onRead);
     int certain = pieces.size();
     StoredCell lastCertain = last;
+    var lastBlock = new BlockHandle(0, 0);
     for (long offset = stretch.start(); offset <= stretch.end(); ) {
       BlockSearch.Found found = search.at(offset);
       if (found instanceof BlockSearch.Block(BlockHandle extent, byte[] bytes)) {
         note(extent, bytes);
+        lastBlock = extent;
         offset = extent.end();
         continue;
       }
       boolean holds = found == BlockSearch.Nothing.CUT_SHORT;
       if (found instanceof BlockSearch.End(Footer footer)
           && (ofRuns || offset + Footer.BYTES == stretch.file().length())) {
-        endings.add(new Ending(offset, footer));
+        noteEnding(offset, footer, lastBlock);
         holds = true;
         offset += Footer.BYTES;
       } else {
@@ -100,6 +103,14 @@ public final class SalvagedCells {
         pieces.subList(certain, pieces.size()).clear();
         last = lastCertain;
       }
+    }
+  }
+
+  private void noteEnding(long offset, Footer footer, BlockHandle lastBlock) {
+    if (!footer.hasSummary()) {
+      endings.add(new Ending(offset, footer));
+    } else if (lastBlock.end() == offset) {
+      endings.add(new Ending(lastBlock.offset(), footer));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.refloat.shard.file;
 
-import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
@@ -23,6 +23,11 @@ public final class SortedFile {
   private final BlockCache cache;
   private final Footer footer;
 
+  /** Kept as it is stored, since it is seldom needed and a server has thousands. */
+  private final byte @Nullable [] summary;
+
+  private final CellBounds bounds;
+
   /** Blocks that are kept here rather than in the cache. Filled only while the file is opened. */
   private final List<Held> held = new ArrayList<>();
 
@@ -39,11 +44,25 @@ public final class SortedFile {
   /** A file, and the checkpoint that came with its tail. */
   public record Opened(SortedFile file, WriteHistorySnapshot checkpoint) {}
 
-  private SortedFile(FileRef ref, FileBytes reader, BlockCache cache, Footer footer) {
+  private SortedFile(
+      FileRef ref, FileBytes reader, BlockCache cache, Footer footer, byte @Nullable [] summary) {
     this.ref = ref;
     this.reader = reader;
     this.cache = cache;
     this.footer = footer;
+    this.summary = summary;
+    bounds = summary == null ? CellBounds.UNKNOWN : FileSummary.decode(summary).bounds();
+  }
+
+  private static SortedFile open(FileRef ref, FileBytes reader, BlockCache cache, ReadAhead tail) {
+    long footerStart = ref.bytes() - Footer.BYTES;
+    Footer footer = Footer.decode(tail.read(new BlockHandle(footerStart, Footer.BYTES)));
+    if (!footer.hasSummary()) {
+      return new SortedFile(ref, reader, cache, footer, null);
+    }
+    long start = footer.history().end();
+    var extent = new BlockHandle(start, Math.clamp(footerStart - start, -1, Integer.MAX_VALUE));
+    return new SortedFile(ref, reader, cache, footer, BlockReader.load(ref.path(), extent, tail));
   }
 
   /** Makes one read, of the end of the file. */
@@ -55,8 +74,8 @@ public final class SortedFile {
         throw new CorruptDataException(
             "it has " + reader.length() + " bytes, and was recorded with " + ref.bytes());
       }
-      ByteBuffer end = reader.read(reader.length() - Footer.BYTES, Footer.BYTES);
-      return new SortedFile(ref, reader, cache, Footer.decode(ByteReader.of(end)));
+      return open(ref, reader, cache, new ReadAhead(reader));
+
     } catch (CorruptDataException e) {
       throw new CorruptDataException("sorted file " + ref.path(), e);
     }
@@ -65,7 +84,12 @@ public final class SortedFile {
   /** The file that {@code writer} has just finished. Reads nothing. */
   public static SortedFile writtenBy(
       SortedFileWriter writer, FileReader file, BlockCache cache, FileRef ref) {
-    return new SortedFile(ref, new CachedFileTail(file, ref.path(), cache), cache, writer.footer());
+    return new SortedFile(
+        ref,
+        new CachedFileTail(file, ref.path(), cache),
+        cache,
+        writer.footer(),
+        writer.summaryBlock());
   }
 
   /**
@@ -77,10 +101,9 @@ public final class SortedFile {
       FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
     long tailStart = ref.bytes() - end.remaining();
     var tail = new ReadAhead(reader, tailStart, end);
-    Footer footer =
-        Footer.decode(tail.read(new BlockHandle(ref.bytes() - Footer.BYTES, Footer.BYTES)));
-    var file = new SortedFile(ref, reader, cache, footer);
-    file.hold(footer.topIndex(), tail);
+    SortedFile file = open(ref, reader, cache, tail);
+    file.hold(file.topIndex(), tail);
+
     var sections = new BlockCursor(file.held.getFirst().block);
     for (StoredCell entry = sections.next(); entry != null; entry = sections.next()) {
       if (IndexEntry.of(entry) instanceof IndexEntry.Section section
@@ -129,6 +152,20 @@ public final class SortedFile {
   /** No cell is later than this. */
   public Sequence newest() {
     return footer.newest();
+  }
+
+  /** Of the whole file, whatever part the shard refers to. Null if it is too old to have one. */
+  public @Nullable FileSummary summary() {
+    return summary == null ? null : FileSummary.decode(summary);
+  }
+
+  public CellBounds bounds() {
+    return bounds;
+  }
+
+  /** What its cells take in storage, with their indexes. */
+  public long cellBytes() {
+    return footer.topIndex().offset();
   }
 
   public boolean hasCells() {

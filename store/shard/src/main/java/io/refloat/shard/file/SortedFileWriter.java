@@ -3,6 +3,7 @@ package io.refloat.shard.file;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import java.nio.ByteBuffer;
@@ -19,33 +20,36 @@ import org.jspecify.annotations.Nullable;
 public final class SortedFileWriter {
   private static final int LONG_KEY_BYTES = 1 << 10;
   private static final int LONG_KEYS_PER_BLOCK = 16;
-  private static final int FEWEST_ENTRIES_PER_INDEX = 4;
 
   private final Consumer<ByteBuffer> file;
   private final FileLayout layout;
   private final BlockBuilder cells = new BlockBuilder();
-  private final BlockBuilder index = new BlockBuilder();
+  private final IndexBuilder index = new IndexBuilder();
+  private final FileSummaryBuilder summary;
 
   /** The index of sections, and then each level above it. The last becomes the root. */
-  private final List<BlockBuilder> levels = new ArrayList<>(List.of(new BlockBuilder()));
+  private final List<IndexBuilder> levels = new ArrayList<>(List.of(new IndexBuilder()));
 
   private LongStream.Builder rowHashes = LongStream.builder();
+  private CellBounds blockBounds = CellBounds.NONE;
   private long sectionBytes;
   private Sequence oldest = Sequence.LAST;
   private Sequence newest = Sequence.FIRST;
   private long length;
   private long tailStart;
   private @Nullable Footer footer;
+  private byte @Nullable [] summaryBlock;
 
   public SortedFileWriter(Consumer<ByteBuffer> file, FileLayout layout) {
     this.file = file;
     this.layout = layout;
+    summary = new FileSummaryBuilder(layout.blockBytes() / 4);
   }
 
   public void add(StoredCell cell) {
     if (endsBlockBefore(cell)) {
       endBlock(cells.last().separatorBefore(cell));
-      if (index.cells() == layout.blocksPerSection() || isFull(index)) {
+      if (index.entries() == layout.blocksPerSection() || index.isFull(layout.blockBytes())) {
         endSection();
       }
     }
@@ -58,6 +62,8 @@ public final class SortedFileWriter {
       rowHashes.add(BloomFilter.hashOfRow(cell));
     }
     sectionBytes += cell.rowTo() - cell.rowFrom() + cell.columnBytes();
+    blockBounds = blockBounds.plus(cell);
+    summary.add(cell);
     oldest = oldest.min(cell.sequence());
     newest = newest.max(cell.sequence());
   }
@@ -78,7 +84,12 @@ public final class SortedFileWriter {
             oldest,
             newest,
             checkpoint.asOf(),
-            checkpoint.pickedTimestamp());
+            checkpoint.pickedTimestamp(),
+            layout.format());
+    if (footer.hasSummary()) {
+      summaryBlock = summary.finish().encode();
+      var _ = write(summaryBlock);
+    }
     file.accept(ByteBuffer.wrap(footer.encode()));
     return length + Footer.BYTES;
   }
@@ -91,6 +102,10 @@ public final class SortedFileWriter {
   /** No more than this of a value is held at a time. */
   public int chunkBytes() {
     return layout.chunkBytes();
+  }
+
+  byte @Nullable [] summaryBlock() {
+    return summaryBlock;
   }
 
   Footer footer() {
@@ -111,35 +126,36 @@ public final class SortedFileWriter {
         && (keyBytes < LONG_KEY_BYTES || cells.size() >= LONG_KEYS_PER_BLOCK * keyBytes);
   }
 
-  private boolean isFull(BlockBuilder entries) {
-    return entries.size() >= layout.blockBytes() && entries.cells() >= FEWEST_ENTRIES_PER_INDEX;
-  }
-
   private void endBlock(StoredCell key) {
-    index.add(key, new IndexEntry.Block(write(cells.finish())).encode());
+    var entry = new IndexEntry.Block(write(cells.finish()));
+    index.add(key, entry, layout.isOfVersion5() ? CellBounds.UNKNOWN : blockBounds);
+    blockBounds = CellBounds.NONE;
   }
 
   private void endSection() {
+
     tailStart = length;
     long[] hashes = rowHashes.build().toArray();
     byte[] filter = BloomFilter.of(hashes, layout.filterBitsPerRow(sectionBytes, hashes.length));
-    addEntry(0, index.last(), new IndexEntry.Section(write(index.finish()), write(filter)));
+    index.finishInto(
+        () -> withRoom(0), block -> new IndexEntry.Section(write(block), write(filter)));
     rowHashes = LongStream.builder();
     sectionBytes = 0;
   }
 
-  private void addEntry(int level, StoredCell key, IndexEntry entry) {
+  private IndexBuilder withRoom(int level) {
     if (level == levels.size()) {
-      levels.add(new BlockBuilder());
-    } else if (isFull(levels.get(level))) {
+      levels.add(new IndexBuilder());
+    } else if (levels.get(level).isFull(layout.blockBytes())) {
       endIndex(level);
     }
-    levels.get(level).add(key, entry.encode());
+    return levels.get(level);
   }
 
   private void endIndex(int level) {
-    BlockBuilder entries = levels.get(level);
-    addEntry(level + 1, entries.last(), new IndexEntry.Subtree(write(entries.finish())));
+    levels
+        .get(level)
+        .finishInto(() -> withRoom(level + 1), block -> new IndexEntry.Subtree(write(block)));
   }
 
   private BlockHandle write(byte[] block) {

@@ -2,7 +2,7 @@
  * Immutable sorted files on shared storage, and the cache of their blocks.
  *
  * <pre>
- * file    = section..., root of the index, retry memory, footer
+ * file    = section..., root of the index, write history, summary, footer
  * section = block of cells..., index of those blocks, Bloom filter of their rows
  * </pre>
  *

@@ -18,12 +18,16 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** Makes and opens the runs of one epoch, as far as they lie in a range. */
-public record RunFormat(BlockCache cache, int blockBytes, Epoch epoch, KeyRange range) {
+public record RunFormat(BlockCache cache, Epoch epoch, KeyRange range) {
   /** A run of the edits from above {@code after} up to the checkpoint's. */
   public SortedRun make(
-      long after, int depth, Consumer<SortedFileWriter> cells, WriteHistorySnapshot checkpoint) {
+      FileLayout layout,
+      long after,
+      int depth,
+      Consumer<SortedFileWriter> cells,
+      WriteHistorySnapshot checkpoint) {
     var bytes = new MemoryFile();
-    var writer = new SortedFileWriter(bytes::write, FileLayout.small(blockBytes));
+    var writer = new SortedFileWriter(bytes::write, layout);
     cells.accept(writer);
     long length = writer.finish(checkpoint);
     var outline = new RunOutline(after, checkpoint.asOf().counter(), length, writer.tailBytes());

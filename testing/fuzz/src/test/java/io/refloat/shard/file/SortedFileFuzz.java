@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.shard.budget.MemoryBudget;
@@ -41,10 +42,11 @@ public final class SortedFileFuzz implements FuzzTarget {
   private final byte[] seed;
   private final RunOutline outline;
 
-  private SortedFileFuzz(boolean asRun) {
+  private SortedFileFuzz(boolean asRun, ClusterVersion version) {
     this.asRun = asRun;
     var file = new ByteArrayOutputStream();
-    var writer = new SortedFileWriter(part -> append(part, file), FileLayout.small(BLOCK_BYTES));
+    FileLayout layout = FileLayout.small(BLOCK_BYTES).allowedBy(it -> !it.isAfter(version));
+    var writer = new SortedFileWriter(part -> append(part, file), layout);
     SampleCells.first(CELLS).forEach(writer::add);
     long length = writer.finish(new WriteHistorySnapshot(new Sequence(1, CELLS), 0, new byte[1]));
     blocks.removeLast(); // the footer
@@ -53,11 +55,15 @@ public final class SortedFileFuzz implements FuzzTarget {
   }
 
   public static FuzzTarget asFile() {
-    return new SortedFileFuzz(false);
+    return new SortedFileFuzz(false, ClusterVersion.ROLLING_UPGRADES);
+  }
+
+  public static FuzzTarget asFileWithSummary() {
+    return new SortedFileFuzz(false, ClusterVersion.V6);
   }
 
   public static FuzzTarget asRun() {
-    return new SortedFileFuzz(true);
+    return new SortedFileFuzz(true, ClusterVersion.ROLLING_UPGRADES);
   }
 
   @Override
@@ -89,7 +95,7 @@ public final class SortedFileFuzz implements FuzzTarget {
       return SortedFile.open(storage, cache, new FileRef(PATH, seed.length, KeyRange.ALL));
     }
     var run = CheckpointedRun.later(outline, PATH, storage.openFile(PATH), 0);
-    return new RunFormat(cache, BLOCK_BYTES, new Epoch(1), KeyRange.ALL).open(run).file();
+    return new RunFormat(cache, new Epoch(1), KeyRange.ALL).open(run).file();
   }
 
   private static void read(SortedFile file, StoredCell key, ReadScope scope) {

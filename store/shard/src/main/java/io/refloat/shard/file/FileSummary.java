@@ -1,0 +1,84 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.CellBounds;
+import io.refloat.shard.cells.TombstoneCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * What a sorted file holds, so that its garbage can be reckoned under any schema and at any time
+ * without reading it.
+ *
+ * @param highestTimestamps of the puts, by the id of each family that has any
+ * @param sample puts, each of which stands for an equal part of the file's bytes. A small file has
+ *     few or none
+ */
+public record FileSummary(
+    long rows,
+    long columns,
+    long cells,
+    TombstoneCounts tombstones,
+    SortedMap<Integer, Long> highestTimestamps,
+    List<SampledPut> sample) {
+  /** Ends the block, where one of cells has a count, so that a salvage never takes it for those. */
+  private static final int MARK = -1;
+
+  /** {@code newerVersions} counts those of its column in the same file. */
+  public record SampledPut(int family, long timestamp, int limitsVersion, int newerVersions) {}
+
+  CellBounds bounds() {
+    return tombstones.total() > 0
+        ? CellBounds.UNKNOWN
+        : highestTimestamps.entrySet().stream()
+            .map(it -> new CellBounds(CellBounds.bitOf(it.getKey()), it.getValue()))
+            .reduce(CellBounds.NONE, CellBounds::plus);
+  }
+
+  byte[] encode() {
+    var out = new ByteWriter(64);
+    LongStream.of(
+            rows,
+            columns,
+            cells,
+            tombstones.ofRows(),
+            tombstones.ofFamilies(),
+            tombstones.ofColumns())
+        .forEach(out::writeVarLong);
+    out.writeVarLong(highestTimestamps.size());
+    highestTimestamps.forEach(
+        (family, timestamp) -> {
+          out.writeVarLong(family);
+          out.writeVarLong(timestamp);
+        });
+    out.writeVarLong(sample.size());
+    for (SampledPut put : sample) {
+      LongStream.of(put.family, put.timestamp, put.limitsVersion, put.newerVersions)
+          .forEach(out::writeVarLong);
+    }
+    out.writeInt(MARK);
+    return out.toArray();
+  }
+
+  static FileSummary decode(byte[] block) {
+    var in = new ByteReader(block);
+    long rows = in.readVarLong();
+    long columns = in.readVarLong();
+    long cells = in.readVarLong();
+    var tombstones = new TombstoneCounts(in.readVarLong(), in.readVarLong(), in.readVarLong());
+    var highest = new TreeMap<Integer, Long>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      highest.put(in.readVarInt(), in.readVarLong());
+    }
+    var sample = new ArrayList<SampledPut>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      sample.add(
+          new SampledPut(in.readVarInt(), in.readVarLong(), in.readVarInt(), in.readVarInt()));
+    }
+    return new FileSummary(rows, columns, cells, tombstones, highest, sample);
+  }
+}
