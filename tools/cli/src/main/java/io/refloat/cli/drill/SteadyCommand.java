@@ -1,6 +1,8 @@
 package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
+import io.refloat.drill.load.RowStyle;
+import io.refloat.drill.steady.MetricsDrill;
 import io.refloat.drill.steady.SteadyDrill;
 import io.refloat.drill.steady.SteadyPlan;
 import io.refloat.drill.steady.SteadyPlan.Part;
@@ -35,14 +37,25 @@ final class SteadyCommand extends MeasuringSubcommand {
       description = "For each timed part. Default: 10s.")
   private Duration length = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--rows",
+      paramLabel = "KIND",
+      description =
+          "plain, or metrics: write time series for the time measured, and report their size and the speed of dashboards. Default: plain.")
+  private RowStyle rows = RowStyle.PLAIN;
+
   @Override
   protected Drill drill() {
-    return new SteadyDrill(
+    if (rows == RowStyle.METRICS && (!only.isEmpty() || warmUp != null)) {
+      throw new IllegalArgumentException("--only and --warm-up are for plain rows");
+    }
+    var plan =
         new SteadyPlan(
             shape(),
             only.isEmpty() ? EnumSet.allOf(Part.class) : only,
             warmUp == null ? length.multipliedBy(2) : warmUp,
             length,
-            nodeOptions()));
+            nodeOptions());
+    return rows == RowStyle.METRICS ? new MetricsDrill(plan) : new SteadyDrill(plan);
   }
 }
