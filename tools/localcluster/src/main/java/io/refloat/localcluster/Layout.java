@@ -25,7 +25,7 @@ public record Layout(ClusterShape shape, List<Node> nodes) {
       for (int i = withRole(role).size(); i < shape.count(role); i++) {
         // The NameNode has no standby, so it is kept out of the racks that drills take away.
         boolean apart = role == Role.CATALOG && shape.storage() == StorageKind.HDFS;
-        String rack = "rack-" + (apart ? 0 : i % shape.racks() + 1);
+        String rack = apart ? "rack-0" : shape.rackOf(i);
         String name = shape.storage().commandOf(role) + "-" + (i + 1);
         nodes.add(new Node(name, role, rack, ports.getAsInt()));
       }

@@ -15,8 +15,11 @@ import io.refloat.fileservice.copysets.CopysetPlanner;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.ListLostReply;
+import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeHeartbeatReply;
 import io.refloat.protocol.files.NodesReply;
@@ -27,12 +30,12 @@ import io.refloat.protocol.files.ReplaceMemberRequest;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,7 @@ final class CatalogLeader implements AutoCloseable {
   private final Address self;
   private final Duration patience;
   private final Environment environment;
+  private final Function<Address, CompletableFuture<String>> rackOf;
   private final NodeLiveness liveness;
   private final NodeChangeFeed news;
   private final AcknowledgedLengths acknowledged;
@@ -66,6 +70,16 @@ final class CatalogLeader implements AutoCloseable {
     this.self = settings.address();
     this.patience = settings.timeouts().storageOutage();
     this.environment = environment;
+    this.rackOf =
+        member ->
+            network
+                .call(
+                    member,
+                    CatalogAdminGrpc.getLocateMethod(),
+                    LocateRequest.getDefaultInstance(),
+                    settings.timeouts().late())
+                .thenApply(LocateReply::getRack)
+                .exceptionally(_ -> "");
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
     this.acknowledged = new AcknowledgedLengths(leadership, environment);
@@ -135,15 +149,9 @@ final class CatalogLeader implements AutoCloseable {
   }
 
   CatalogStatus status() throws InterruptedException, ExecutionException, TimeoutException {
-    var answers = new LinkedHashMap<Address, CompletableFuture<Boolean>>();
-    leadership.roster().everyone().forEach(member -> answers.put(member, hasJoined(member)));
     var status = CatalogStatus.newBuilder();
-    for (var answer : answers.entrySet()) {
-      status
-          .addMembersBuilder()
-          .setAddress(answer.getKey().toString())
-          .setLeader(answer.getKey().equals(self))
-          .setAlive(environment.await(answer.getValue(), patience));
+    for (var member : leadership.roster().everyone().stream().map(this::describe).toList()) {
+      status.addMembers(environment.await(member, patience));
     }
     CatalogState state = confirmedState();
     for (NodeRecord node : state.nodes().all()) {
@@ -209,8 +217,17 @@ final class CatalogLeader implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Boolean> hasJoined(Address member) {
-    return leadership.termOf(member).handle((term, failure) -> failure == null);
+  private CompletableFuture<CatalogStatus.Member> describe(Address member) {
+    var described =
+        CatalogStatus.Member.newBuilder()
+            .setAddress(member.toString())
+            .setLeader(member.equals(self));
+    return leadership
+        .termOf(member)
+        .thenCompose(_ -> rackOf.apply(member))
+        .handle(
+            (rack, failure) ->
+                (failure == null ? described.setAlive(true).setRack(rack) : described).build());
   }
 
   private void tickUntilClosed() {

@@ -212,6 +212,7 @@ public final class CatalogService {
         .setTerm(member.term())
         .setFormat((leader == null ? known : known.max(leader.clusterVersion())).number())
         .setLeading(leader != null)
+        .setRack(settings.rack())
         .setCatalog(leader == null ? member.catalogId() : leader.catalogId())
         .setLeader(member.leader().map(Address::toString).orElse(""))
         .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())

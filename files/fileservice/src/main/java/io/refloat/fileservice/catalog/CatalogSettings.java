@@ -16,6 +16,7 @@ import java.util.Set;
  *     itself, and this list only has to lead to them
  * @param snapshotEvery the number of changes between two snapshots
  * @param replaceAfter how long a file node must be dead before its copies are made again elsewhere
+ * @param rack empty if it is not known
  */
 public record CatalogSettings(
     Address address,
@@ -24,7 +25,8 @@ public record CatalogSettings(
     Path directory,
     int snapshotEvery,
     Duration replaceAfter,
-    Timeouts timeouts) {
+    Timeouts timeouts,
+    String rack) {
   public static final int USUAL_SNAPSHOT_EVERY = 100_000;
   public static final Duration USUAL_REPLACE_AFTER = Duration.ofMinutes(1);
 
@@ -53,25 +55,32 @@ public record CatalogSettings(
         directory,
         USUAL_SNAPSHOT_EVERY,
         USUAL_REPLACE_AFTER,
-        Timeouts.DEFAULT);
+        Timeouts.DEFAULT,
+        "");
   }
 
   public CatalogSettings withListen(Address other) {
     return new CatalogSettings(
-        address, other, members, directory, snapshotEvery, replaceAfter, timeouts);
+        address, other, members, directory, snapshotEvery, replaceAfter, timeouts, rack);
   }
 
   public CatalogSettings withSnapshotEvery(int changes) {
     return new CatalogSettings(
-        address, listen, members, directory, changes, replaceAfter, timeouts);
+        address, listen, members, directory, changes, replaceAfter, timeouts, rack);
   }
 
   public CatalogSettings withReplaceAfter(Duration delay) {
-    return new CatalogSettings(address, listen, members, directory, snapshotEvery, delay, timeouts);
+    return new CatalogSettings(
+        address, listen, members, directory, snapshotEvery, delay, timeouts, rack);
   }
 
   public CatalogSettings withTimeouts(Timeouts limits) {
     return new CatalogSettings(
-        address, listen, members, directory, snapshotEvery, replaceAfter, limits);
+        address, listen, members, directory, snapshotEvery, replaceAfter, limits, rack);
+  }
+
+  public CatalogSettings inRack(String name) {
+    return new CatalogSettings(
+        address, listen, members, directory, snapshotEvery, replaceAfter, timeouts, name);
   }
 }

@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.OpenSegment.Grant;
 import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Makes copies on file nodes, and passes over those that are slow. Thread-safe. */
@@ -76,7 +78,7 @@ final class CopyMaker {
     if (!isDurable(all)) {
       throw new StorageException(
           Reason.UNAVAILABLE,
-          "cannot get segment " + segment + " onto two file nodes in two racks");
+          "cannot get segment " + segment + " onto two file nodes that cannot fail together");
     }
     return all;
   }
@@ -159,11 +161,16 @@ final class CopyMaker {
     }
 
     OpenSegment run() {
-      if (CopyPlacement.Spread.of(placement.candidates(allowed)).copies()
-          >= CopyPlacement.MIN_COPIES) {
+      if (placement.spreadOf(placement.candidates(allowed)).copies() >= CopyPlacement.MIN_COPIES) {
         gather();
       }
-      var segment = new OpenSegment(id, List.copyOf(grants), environment.nanos());
+      var segment =
+          new OpenSegment(
+              id,
+              List.copyOf(grants),
+              placement.spreadOf(grants.stream().map(Grant::node)),
+              environment.nanos(),
+              false);
       if (grants.size() < CopyPlacement.MIN_COPIES) {
         discard(segment);
         throw new StorageException(
@@ -171,20 +178,27 @@ final class CopyMaker {
       }
       if (needsAnotherRack()) {
         discard(segment);
-        throw new StorageException(Reason.UNAVAILABLE, "only one rack's file nodes answered");
+        throw new StorageException(
+            Reason.UNAVAILABLE, "only the file nodes of one rack or zone answered");
       }
       return segment;
     }
 
     /**
-     * Such a segment would go with its rack, and then its log could never be fenced. Even a cluster
-     * that may write in one rack does not while it hears from the other.
+     * Such a segment would go with its rack or zone, and then its log could never be fenced. Even a
+     * cluster that may write in one rack does not while it hears from the other.
      */
     private boolean needsAnotherRack() {
       List<FileNodeInfo> granted = grants.stream().map(Grant::node).toList();
-      Stream<FileNodeInfo> heard = placement.candidates(allowed.and(node -> !nodes.isSilent(node)));
-      return CopyPlacement.Spread.of(granted).racks() == 1
-          && (!isDurable(granted) || CopyPlacement.Spread.of(heard).racks() > 1);
+      Supplier<Stream<FileNodeInfo>> heard =
+          () -> placement.candidates(allowed.and(node -> !nodes.isSilent(node)));
+      Spread spread = placement.spreadOf(granted);
+      return !granted.isEmpty()
+          && (!isDurable(granted)
+              || (spread.racks() == 1 && placement.spreadOf(heard.get()).racks() > 1)
+              || (spread.zones() == 1
+                  && nodes.topology().zones() > 1
+                  && placement.spreadOf(heard.get()).zones() > 1));
     }
 
     private void gather() {

@@ -2,12 +2,11 @@ package io.refloat.fileservice.client;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.segment.NodeTieBreak;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses nodes for copies: those of a copyset that is in good order, or failing that any, over as
- * many racks as there are. Among equals it draws at random, with a leaning towards those that have
- * room.
+ * many zones and racks as there are. Among equals it draws at random, with a leaning towards those
+ * that have room.
  */
 record CopyPlacement(NodeDirectory nodes) {
   static final int COPIES = 3;
@@ -25,37 +24,30 @@ record CopyPlacement(NodeDirectory nodes) {
   /** Enough for one bad disk, and allowed only while no third node answers. */
   static final int MIN_COPIES = 2;
 
-  /** How well some copies are spread. */
-  record Spread(int copies, int racks) {
-    static Spread of(Collection<FileNodeInfo> nodes) {
-      return of(nodes.stream());
-    }
+  Spread spreadOf(Collection<FileNodeInfo> some) {
+    return spreadOf(some.stream());
+  }
 
-    /** Stops at the first few nodes, if they are spread as well as can be. */
-    static Spread of(Stream<FileNodeInfo> nodes) {
-      var racks = new HashSet<String>();
-      int copies = 0;
-      for (Iterator<FileNodeInfo> rest = nodes.iterator();
-          racks.size() < COPIES && rest.hasNext();
-          copies++) {
-        racks.add(rest.next().rack());
-      }
-      return new Spread(Math.min(copies, COPIES), racks.size());
-    }
-
-    boolean isBelow(Spread other) {
-      return copies < other.copies || racks < other.racks;
-    }
+  Spread spreadOf(Stream<FileNodeInfo> some) {
+    return nodes.topology().spreadOf(some.map(FileNodeInfo::rack));
   }
 
   /**
-   * Lower is better. Leaving one rack comes before all else: a segment that can be lost whole can
-   * block a fence, even an empty spare.
+   * Lower is better. Leaving one zone and one rack comes before all else: a segment that can be
+   * lost whole can block a fence, even an empty spare.
    */
-  private record Rank(boolean inTheOnlyRack, boolean suspect, long neighbours, long slowInRack) {
+  private record Rank(
+      boolean inTheOnlyZone,
+      boolean inTheOnlyRack,
+      boolean suspect,
+      long inZone,
+      long neighbours,
+      long slowInRack) {
     static final Comparator<Rank> ORDER =
-        Comparator.comparing(Rank::inTheOnlyRack)
+        Comparator.comparing(Rank::inTheOnlyZone)
+            .thenComparing(Rank::inTheOnlyRack)
             .thenComparing(Rank::suspect)
+            .thenComparingLong(Rank::inZone)
             .thenComparingLong(Rank::neighbours)
             .thenComparingLong(Rank::slowInRack);
   }
@@ -98,9 +90,14 @@ record CopyPlacement(NodeDirectory nodes) {
         && nodes.health().suspectsInRack(node.rack()) == 0;
   }
 
+  /** Whether no choice of nodes could do better. It looks at none. */
+  boolean isWidest(Spread spread) {
+    return spread.racks() == COPIES && spread.zones() >= nodes.topology().zones();
+  }
+
   private boolean isSpreadWell(List<FileNodeInfo> members) {
-    Spread spread = Spread.of(members);
-    return spread.racks() == COPIES || !spread.isBelow(best(node -> true));
+    Spread spread = spreadOf(members);
+    return isWidest(spread) || !spread.isBelow(best(node -> true));
   }
 
   /**
@@ -135,22 +132,26 @@ record CopyPlacement(NodeDirectory nodes) {
   /**
    * Whether what is on these nodes may be acknowledged: it must outlive a disk, and a rack. Only a
    * cluster of one or two racks writes in one, since it could not otherwise go on after a loss.
-   * Racks that are silent or dead count, or the rule would lapse just when it is needed.
+   * Racks that are silent or dead count, or the rule would lapse just when it is needed. The same
+   * goes for zones.
    */
   boolean isDurable(List<FileNodeInfo> holders) {
-    Spread spread = Spread.of(holders);
+    Spread spread = spreadOf(holders);
     return spread.copies() >= MIN_COPIES
-        && (spread.racks() > 1 || Spread.of(nodes.all()).racks() < COPIES);
+        && (spread.racks() > 1 || spreadOf(nodes.all()).racks() < COPIES)
+        && (spread.zones() > 1 || nodes.topology().zones() < COPIES);
   }
 
-  /** Whether it has fewer copies or racks than the cluster could give it with every node up. */
+  /**
+   * Whether it has fewer copies, racks or zones than the cluster could give it with every node up.
+   */
   boolean isNarrow(Spread spread) {
-    return spread.isBelow(Spread.of(nodes.all()));
+    return spread.isBelow(spreadOf(nodes.all()));
   }
 
   /** The best spread that allowed nodes in good standing could give. */
   Spread best(Predicate<FileNodeInfo> allowed) {
-    return Spread.of(candidates(allowed.and(node -> !isSuspect(node))));
+    return spreadOf(candidates(allowed.and(node -> !isSuspect(node))));
   }
 
   /** Whether a node is silent or has been slow, or two others in its rack have been slow. */
@@ -166,9 +167,13 @@ record CopyPlacement(NodeDirectory nodes) {
 
   private Rank rankOf(FileNodeInfo node, List<String> racksChosen) {
     int neighbours = Collections.frequency(racksChosen, node.rack());
+    long inZone =
+        racksChosen.stream().filter(it -> nodes.topology().areInOneZone(it, node.rack())).count();
     return new Rank(
+        inZone == racksChosen.size(),
         neighbours == racksChosen.size(),
         isSuspect(node),
+        inZone,
         neighbours,
         nodes.health().suspectsInRack(node.rack()));
   }

@@ -6,10 +6,11 @@ import static org.slf4j.event.Level.INFO;
 import static org.slf4j.event.Level.WARN;
 
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.CopyPlacement.Spread;
+import io.refloat.fileservice.copysets.Spread;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -98,14 +99,14 @@ final class FreeSpace {
 
   /** The best level such that the nodes that are no worse can do the work of all. */
   private Level levelAmong(List<FileNodeInfo> nodes) {
-    Spread whole = Spread.of(nodes);
+    Spread whole = spreadOf(nodes);
     // One full node of three is borne as a dead one would be. Otherwise data gets all its copies.
     int copies = nodes.size() > COPIES ? COPIES : Math.min(MIN_COPIES, nodes.size());
-    var least = new Spread(copies, Math.min(2, whole.racks()));
+    var least = new Spread(copies, Math.min(2, whole.racks()), Math.min(2, whole.zones()));
     for (Level level : List.of(Level.AVAILABLE, Level.FULL)) {
       List<FileNodeInfo> good =
           nodes.stream().filter(it -> levelOf(it).compareTo(level) <= 0).toList();
-      if (!Spread.of(good).isBelow(least) && good.size() * LEAST_SHARE >= nodes.size()) {
+      if (!spreadOf(good).isBelow(least) && good.size() * LEAST_SHARE >= nodes.size()) {
         return level;
       }
     }
@@ -141,5 +142,9 @@ final class FreeSpace {
     return listed == Level.AVAILABLE && saidFullAtNanos.containsKey(node.name())
         ? Level.FULL
         : listed;
+  }
+
+  private Spread spreadOf(Collection<FileNodeInfo> nodes) {
+    return view.topology().spreadOf(nodes.stream().map(FileNodeInfo::rack));
   }
 }

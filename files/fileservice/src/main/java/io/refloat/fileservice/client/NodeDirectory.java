@@ -6,6 +6,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.fileservice.copysets.Topology;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -99,6 +100,10 @@ final class NodeDirectory implements AutoCloseable {
 
   Collection<FileNodeInfo> all() {
     return view().byName().values();
+  }
+
+  Topology topology() {
+    return view().topology();
   }
 
   Copysets copysets() {

@@ -1,9 +1,11 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.fileservice.copysets.Topology;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -15,9 +17,11 @@ record NodeView(
     long version,
     Map<String, FileNodeInfo> byName,
     Set<String> overdue,
-    Copysets copysets) {
+    Copysets copysets,
+    Topology topology) {
   /** Before the catalog has answered. */
-  static final NodeView NONE = new NodeView(0, 0, Map.of(), Set.of(), Copysets.NONE);
+  static final NodeView NONE =
+      new NodeView(0, 0, Map.of(), Set.of(), Copysets.NONE, Topology.ONE_ZONE);
 
   /** In a large cluster some node is often late, and the recovery of one machine is no load. */
   private static final int NODES_FOR_EACH_OVERDUE_IN_UNREST = 50;
@@ -45,7 +49,14 @@ record NodeView(
         reply.getVersion(),
         nodes,
         new LinkedHashSet<>(reply.getOverdueList()),
-        reply.hasCopysets() ? new Copysets(reply.getCopysets()) : copysets);
+        reply.hasCopysets() ? new Copysets(reply.getCopysets()) : copysets,
+        reply.getNodesCount() > 0 ? topologyOf(nodes.values()) : topology);
+  }
+
+  private static Topology topologyOf(Collection<FileNodeInfo> nodes) {
+    return Topology.of(
+        nodes.stream().map(FileNodeInfo::rack),
+        nodes.stream().filter(FileNodeInfo::alive).map(FileNodeInfo::rack));
   }
 
   /** Whether so many nodes have gone silent that their servers' recovery will keep all busy. */

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.fileservice.copysets.Spread;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.Copy;
@@ -12,19 +13,7 @@ import java.util.List;
  * @param unused whether the catalog takes it for empty, and so must be told before anything is sent
  */
 record OpenSegment(
-    SegmentId id,
-    List<Grant> grants,
-    CopyPlacement.Spread spread,
-    long madeAtNanos,
-    boolean unused) {
-  OpenSegment(SegmentId id, List<Grant> grants, long madeAtNanos) {
-    this(
-        id,
-        grants,
-        CopyPlacement.Spread.of(grants.stream().map(Grant::node).toList()),
-        madeAtNanos,
-        false);
-  }
+    SegmentId id, List<Grant> grants, Spread spread, long madeAtNanos, boolean unused) {
 
   OpenSegment withUnused(boolean mark) {
     return new OpenSegment(id, grants, spread, madeAtNanos, mark);

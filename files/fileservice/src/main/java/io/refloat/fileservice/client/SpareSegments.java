@@ -1,6 +1,6 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.fileservice.client.CopyPlacement.Spread;
+import io.refloat.fileservice.copysets.Spread;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The registered, empty segments that a log's writer can move to. The <em>successor</em> is placed
- * as well as can be, and follows a segment that is full. Each <em>refuge</em> avoids one rack, so
- * that whichever rack in use goes silent, some refuge has no copy there. Thread-safe; never blocks.
+ * as well as can be, and follows a segment that is full. Each <em>refuge</em> avoids one zone or
+ * rack, so that whichever in use goes silent, some refuge has no copy there. Thread-safe; never
+ * blocks.
  */
 final class SpareSegments {
   private final NodeDirectory nodes;
@@ -64,6 +65,11 @@ final class SpareSegments {
             Comparator.<OpenSegment>comparingLong(
                     spare -> count(spare, node -> !nodes.isUnchanged(node)))
                 .thenComparingLong(spare -> count(spare, node -> racks.contains(node.rack())))
+                .thenComparingLong(
+                    spare ->
+                        count(
+                            spare,
+                            node -> culprits.stream().anyMatch(it -> areInOneZone(it, node))))
                 .thenComparingLong(spare -> count(spare, nodes.health()::isSuspect)))
         .map(this::take);
   }
@@ -139,15 +145,19 @@ final class SpareSegments {
   }
 
   /**
-   * The nodes that would survive this one: those outside its rack, or failing that all but itself.
-   * They must span two racks if the cluster does, or a rack's loss would leave a spare that nobody
-   * can prove empty.
+   * The nodes that would survive this one: those outside its zone, or else its rack, or else all
+   * but itself. They must span two racks and zones if the cluster does, or a rack's loss would
+   * leave a spare that nobody can prove empty.
    */
   private Optional<Predicate<FileNodeInfo>> escapeFrom(FileNodeInfo node) {
-    int racksNeeded = Math.min(2, Spread.of(placement.candidates(other -> true)).racks());
-    var least = new Spread(CopyPlacement.MIN_COPIES, racksNeeded);
+    Spread possible = placement.spreadOf(placement.candidates(other -> true));
+    var least =
+        new Spread(
+            CopyPlacement.MIN_COPIES, Math.min(2, possible.racks()), Math.min(2, possible.zones()));
     return Stream.<Predicate<FileNodeInfo>>of(
-            other -> !other.rack().equals(node.rack()), other -> !other.name().equals(node.name()))
+            other -> !areInOneZone(node, other),
+            other -> !other.rack().equals(node.rack()),
+            other -> !other.name().equals(node.name()))
         .filter(allowed -> !placement.best(allowed).isBelow(least))
         .findFirst();
   }
@@ -162,6 +172,10 @@ final class SpareSegments {
         && count(spare, nodes.health()::isUnproven) > 0;
   }
 
+  private boolean areInOneZone(FileNodeInfo one, FileNodeInfo other) {
+    return nodes.topology().areInOneZone(one.rack(), other.rack());
+  }
+
   private boolean isDoubtful(OpenSegment spare) {
     return count(spare, node -> nodes.health().anyInRackSince(node.rack(), spare.madeAtNanos()))
         > 0;
@@ -170,7 +184,7 @@ final class SpareSegments {
   private boolean isOutdated(OpenSegment spare, Predicate<FileNodeInfo> allowed) {
     Spread spread = spare.spread();
     return count(spare, node -> !nodes.isUnchanged(node)) > 0
-        || (spread.racks() < CopyPlacement.COPIES && spread.isBelow(placement.best(allowed)));
+        || (!placement.isWidest(spread) && spread.isBelow(placement.best(allowed)));
   }
 
   private Stream<OpenSegment> all() {

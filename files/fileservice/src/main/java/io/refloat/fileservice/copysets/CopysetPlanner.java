@@ -29,6 +29,12 @@ public final class CopysetPlanner {
   private final List<Holder> live = new ArrayList<>();
   private final List<Slot> slots;
   private final RandomGenerator random;
+  private final Topology topology;
+
+  /**
+   * How many partners in its own zone a slot may have to put up with, given the zones that are up.
+   */
+  private final int unavoidableCrowding;
 
   /** Whether a node keeps its slots, and may take more. */
   public enum Presence {
@@ -74,6 +80,9 @@ public final class CopysetPlanner {
     for (int i = 0; i < slots.size(); i++) {
       holderOf(slots.get(i).node()).slots.add(i);
     }
+    List<String> liveRacks = live.stream().map(it -> it.node.rack).toList();
+    this.topology = Topology.of(liveRacks.stream(), liveRacks.stream());
+    this.unavoidableCrowding = SIZE - topology.zones();
   }
 
   /** The next version, or {@code table} itself if it is as good as can be. */
@@ -121,9 +130,9 @@ public final class CopysetPlanner {
       int slot = i;
       List<Holder> partners = partnersOf(i);
       Holder holder = holderOf(slots.get(i).node());
-      if (holder.node.presence == Presence.LIVE && sharesRack(holder, partners)) {
+      if (holder.node.presence == Presence.LIVE && crowding(holder, partners) > 0) {
         bestBeside(partners)
-            .filter(other -> !sharesRack(other, partners))
+            .filter(other -> crowding(other, partners) < crowding(holder, partners))
             .ifPresent(other -> handOver(slot, other));
       }
     }
@@ -170,7 +179,7 @@ public final class CopysetPlanner {
         List<Holder> partners = partnersOf(slot);
         if (wanted.test(slots.get(slot))
             && !partners.contains(taker)
-            && (!sharesRack(taker, partners) || sharesRack(giver, partners))) {
+            && crowding(taker, partners) <= crowding(giver, partners)) {
           handOver(slot, taker);
           return true;
         }
@@ -179,10 +188,10 @@ public final class CopysetPlanner {
     return false;
   }
 
-  /** In another rack if possible, then the least loaded, and among those any. */
+  /** In another zone and rack if possible, then the least loaded, and among those any. */
   private Optional<Holder> bestBeside(List<Holder> partners) {
     Comparator<Holder> order =
-        Comparator.<Holder, Boolean>comparing(holder -> sharesRack(holder, partners))
+        Comparator.<Holder>comparingInt(holder -> crowding(holder, partners))
             .thenComparingDouble(Holder::loadWithOneMore);
     var best = new ArrayList<Holder>();
     for (Holder holder : live) {
@@ -223,12 +232,14 @@ public final class CopysetPlanner {
     return holder.node.presence == Presence.GONE || holder.node.presence == Presence.LEAVING;
   }
 
-  private static boolean sharesRack(Holder holder, List<Holder> partners) {
+  /** One for each partner in its zone and one if any is in its rack, less what is unavoidable. */
+  private int crowding(Holder holder, List<Holder> partners) {
+    int inZone = 0;
+    boolean inRack = false;
     for (Holder partner : partners) {
-      if (partner.node.rack.equals(holder.node.rack)) {
-        return true;
-      }
+      inZone += topology.areInOneZone(partner.node.rack, holder.node.rack) ? 1 : 0;
+      inRack |= partner.node.rack.equals(holder.node.rack);
     }
-    return false;
+    return Math.max(inZone - unavoidableCrowding, 0) + (inRack ? 1 : 0);
   }
 }

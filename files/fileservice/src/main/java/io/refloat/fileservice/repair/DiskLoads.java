@@ -131,7 +131,7 @@ final class DiskLoads {
                     node.takesCopies()
                         && node.space().equals(StorageSpace.AMPLE)
                         && (leavesTight || !node.tight()))
-        && fleet.racksOf(copyset) >= fleet.racksOf(segment.nodes());
+        && !fleet.spreadOf(copyset).isBelow(fleet.spreadOf(segment.nodes()));
   }
 
   /**

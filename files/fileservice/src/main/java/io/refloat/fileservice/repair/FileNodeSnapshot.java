@@ -3,6 +3,8 @@ package io.refloat.fileservice.repair;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.fileservice.copysets.Spread;
+import io.refloat.fileservice.copysets.Topology;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +16,7 @@ import java.util.Set;
  * @param silent those of them that have not answered a call for as long either
  * @param targets those that can take new copies
  * @param isWaiting whether any node is dead but not yet gone
+ * @param zonesUp how many zones have a target, up to three
  */
 record FileNodeSnapshot(
     NodeTable table,
@@ -21,18 +24,23 @@ record FileNodeSnapshot(
     Set<String> givenUp,
     Set<String> silent,
     List<NodeRecord> targets,
-    boolean isWaiting) {
+    boolean isWaiting,
+    Topology topology,
+    int zonesUp) {
   static FileNodeSnapshot of(
       NodeTable table, Copysets copysets, Set<String> givenUp, Set<String> silent) {
+    Topology topology = table.topology();
+    List<NodeRecord> targets = table.all().stream().filter(NodeRecord::takesCopies).toList();
     return new FileNodeSnapshot(
         table,
         copysets,
         givenUp,
         silent,
-        table.all().stream().filter(NodeRecord::takesCopies).toList(),
+        targets,
         table.all().stream()
-            .anyMatch(
-                node -> !node.alive() && !node.isLeaving() && !givenUp.contains(node.name())));
+            .anyMatch(node -> !node.alive() && !node.isLeaving() && !givenUp.contains(node.name())),
+        topology,
+        topology.spreadOf(targets.stream().map(NodeRecord::rack)).zones());
   }
 
   boolean isSameAs(
@@ -67,7 +75,7 @@ record FileNodeSnapshot(
     return node == null || node.isLeaving() || givenUp.contains(name);
   }
 
-  int racksOf(List<String> names) {
-    return (int) named(names).stream().map(NodeRecord::rack).distinct().count();
+  Spread spreadOf(List<String> names) {
+    return topology.spreadOf(named(names).stream().map(NodeRecord::rack));
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * What is wrong with the copies of one sealed segment, and what to do about it next. No step leaves
- * it with fewer sound copies, and none that is made by choice leaves it in fewer racks.
+ * it with fewer sound copies, and none that is made by choice leaves it in fewer racks or zones.
  */
 record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations evidence) {
   static final int COPIES = 3;
@@ -23,7 +23,8 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
   private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
 
   /**
-   * The quick test that nearly every segment passes: empty, or alive and staying on three racks.
+   * The quick test that nearly every segment passes: empty, or alive and staying on three racks, in
+   * as many zones as are up.
    */
   static boolean isPlainlyHealthy(Sealed segment, FileNodeSnapshot fleet) {
     var racks = new ArrayList<String>(COPIES);
@@ -33,7 +34,10 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
         racks.add(node.rack());
       }
     }
-    return racks.size() == Math.max(COPIES, segment.nodes().size()) || segment.frames().isEmpty();
+    return (racks.size() == Math.max(COPIES, segment.nodes().size())
+            && (fleet.zonesUp() <= 1
+                || fleet.topology().spreadOf(racks.stream()).zones() >= fleet.zonesUp()))
+        || segment.frames().isEmpty();
   }
 
   int soundCopies() {
@@ -77,7 +81,7 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
         return segment.nodes().stream()
             .filter(node -> !copyset.contains(node))
             .map(left -> replacing(left, target.name()))
-            .filter(this::losesNoRack)
+            .filter(this::losesNoSpread)
             .findFirst()
             .map(after -> new RepairTask(segment, urgency, target, sourcesFor(target), after));
       }
@@ -120,20 +124,33 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
     if (counted.size() >= COPIES) {
       return Optional.empty();
     }
-    return target(counted, node -> isNewRack(node, counted), random)
+    return inNewZone(counted, random)
+        .or(() -> target(counted, node -> isNewRack(node, counted), random))
         .or(() -> target(counted, node -> true, random))
         .map(target -> copyTo(target, counted))
-        .filter(remedy -> soundCopies() < COPIES || losesNoRack(remedy.nodesAfter()));
+        .filter(remedy -> soundCopies() < COPIES || losesNoSpread(remedy.nodesAfter()));
   }
 
   private Optional<RepairTask> spreadOut(RandomGenerator random) {
     List<NodeRecord> staying = staying();
     List<NodeRecord> onePerRack = onePerRack(staying);
-    if (staying.size() < COPIES || onePerRack.size() >= COPIES) {
+    if (staying.size() < COPIES) {
       return Optional.empty();
     }
-    return target(onePerRack, node -> isNewRack(node, staying), random)
-        .map(node -> copyTo(node, onePerRack));
+    List<NodeRecord> kept = onePerRack.stream().limit(COPIES - 1).toList();
+    Optional<NodeRecord> target = Optional.empty();
+    if (fleet.spreadOf(names(staying)).zones() < fleet.zonesUp()) {
+      target = inNewZone(kept, random);
+    } else if (onePerRack.size() < COPIES) {
+      target = target(kept, node -> isNewRack(node, staying), random);
+    }
+    return target.map(node -> copyTo(node, kept));
+  }
+
+  private Optional<NodeRecord> inNewZone(List<NodeRecord> kept, RandomGenerator random) {
+    return fleet.spreadOf(names(kept)).zones() < fleet.topology().zones()
+        ? target(kept, node -> isNewZone(node, kept), random)
+        : Optional.empty();
   }
 
   /** A writer can list a fourth copy. One of the three that stay is verified before it goes. */
@@ -151,7 +168,7 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
             .toList();
     NodeRecord first = kept.getFirst();
     return Optional.of(new RepairTask(segment, urgency(), first, sourcesFor(first), after))
-        .filter(_ -> losesNoRack(after));
+        .filter(_ -> losesNoSpread(after));
   }
 
   /**
@@ -182,8 +199,8 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
     return segment.nodes().stream().map(node -> node.equals(left) ? target : node).toList();
   }
 
-  private boolean losesNoRack(List<String> after) {
-    return fleet.racksOf(after) >= Math.min(fleet.racksOf(names(sound())), COPIES);
+  private boolean losesNoSpread(List<String> after) {
+    return !fleet.spreadOf(after).isBelow(fleet.spreadOf(names(sound())));
   }
 
   private RepairPriority urgency() {
@@ -284,8 +301,14 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
     return sound().stream().filter(node -> !node.isLeaving()).toList();
   }
 
-  private static List<NodeRecord> onePerRack(List<NodeRecord> nodes) {
+  /** One of each zone comes first. */
+  private List<NodeRecord> onePerRack(List<NodeRecord> nodes) {
     var found = new ArrayList<NodeRecord>();
+    for (NodeRecord node : nodes) {
+      if (isNewZone(node, found)) {
+        found.add(node);
+      }
+    }
     for (NodeRecord node : nodes) {
       if (isNewRack(node, found)) {
         found.add(node);
@@ -296,6 +319,11 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
 
   private static List<String> names(List<NodeRecord> nodes) {
     return nodes.stream().map(NodeRecord::name).toList();
+  }
+
+  private boolean isNewZone(NodeRecord node, List<NodeRecord> others) {
+    return others.stream()
+        .noneMatch(other -> fleet.topology().areInOneZone(other.rack(), node.rack()));
   }
 
   private static boolean isNewRack(NodeRecord node, List<NodeRecord> others) {

@@ -2,8 +2,8 @@ package io.refloat.fileservice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.fileservice.LocalNode;
-import io.refloat.fileservice.client.CopyPlacement.Spread;
+import io.refloat.fileservice.copysets.Spread;
+import io.refloat.fileservice.copysets.Topology;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,15 +18,12 @@ class CopyPlacementTest {
     var visited = new AtomicInteger();
 
     Spread best =
-        Spread.of(
+        Topology.ONE_ZONE.spreadOf(
             IntStream.range(0, nodes)
                 .peek(_ -> visited.incrementAndGet())
-                .mapToObj(
-                    n ->
-                        new FileNodeInfo(
-                            "n" + n, "r" + n % racks, LocalNode.ANY_PORT, 1, true, true, false)));
+                .mapToObj(n -> "r" + n % racks));
 
-    assertThat(best).isEqualTo(new Spread(bestCopies, bestRacks));
+    assertThat(best).isEqualTo(new Spread(bestCopies, bestRacks, 1));
     assertThat(visited).hasValue(visits);
   }
 }

@@ -88,7 +88,7 @@ public final class MembershipService {
     var joined =
         new ClusterChange.ServerJoined(
             OperationParser.name("server", request.getName()),
-            OperationParser.name("rack", request.getRack()),
+            OperationParser.rack(request.getRack()),
             Address.parse(request.getAddress()),
             request.getToken(),
             lease);

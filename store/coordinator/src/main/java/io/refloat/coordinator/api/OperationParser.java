@@ -21,6 +21,7 @@ import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.environment.RackNames;
 import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.admin.CancelRequest;
@@ -163,6 +164,11 @@ final class OperationParser {
 
   static String name(String of, String name) {
     return checked(of, name, NAME, "'_', and (not first) '-' or '.'");
+  }
+
+  static String rack(String name) {
+    return checked(
+        "rack", name, RackNames.VALID, "'_', (not first) '-' or '.', and a '/' after its zone");
   }
 
   /** As in Bigtable, a family's name may begin with any of its characters. */

@@ -16,15 +16,20 @@ public final class CatalogLayout {
    *     NameNode, is not meant to bear anything
    */
   public static Optional<String> weakness(List<String> racks) {
+    return weakness("rack", racks);
+  }
+
+  /** The same for the loss of another {@code unit}, given that of each member. */
+  public static Optional<String> weakness(String unit, List<String> racks) {
     int together = racks.stream().mapToInt(it -> Collections.frequency(racks, it)).max().orElse(0);
     int left = racks.size() - together;
     if (racks.size() <= 1 || left - 1 > (racks.size() - 1) / 2) {
       return Optional.empty();
     }
     return Optional.of(
-        ("A lost rack can leave %d of the catalog's %d members. If one of those then restarts,"
+        ("A lost %s can leave %d of the catalog's %d members. If one of those then restarts,"
                 + " nothing is recovered until a lost one is started again. Five members on five"
-                + " racks bear that, as do seven on four, or nine on three")
-            .formatted(left, racks.size()));
+                + " %ss bear that, as do seven on four, or nine on three")
+            .formatted(unit, left, racks.size(), unit));
   }
 }

@@ -37,6 +37,7 @@ import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.gateway.DescribeReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -213,7 +214,15 @@ public final class StatusCommand extends Subcommand {
       String address = member.getAddress();
       String state = member.getAlive() ? "live" : "unreachable";
       nodes.add(
-          new NodeStatus(address, Role.CATALOG.label(), null, state, address, null, null, null));
+          new NodeStatus(
+              address,
+              Role.CATALOG.label(),
+              member.getRack().isEmpty() ? null : member.getRack(),
+              state,
+              address,
+              null,
+              null,
+              null));
     }
     for (NodeInfo node : catalog.getFileNodesList()) {
       String state = NodeStates.of(node);
@@ -324,11 +333,30 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
-        CatalogLayout.weakness(racksOfCatalog(all)).stream().toList(),
+        layoutWarnings(all, catalog),
         view.console().orElse(null));
   }
 
-  /** A remote member does not tell its rack, but another node on its machine may. */
+  private static List<String> layoutWarnings(
+      List<NodeStatus> nodes, Optional<CatalogView> catalog) {
+    var racks = new EnumMap<Role, List<String>>(Role.class);
+    for (Role role : Role.ESSENTIAL) {
+      racks.put(
+          role,
+          nodes.stream()
+              .filter(it -> it.role().equals(role.label()) && !it.state().equals("retired"))
+              .flatMap(it -> Stream.ofNullable(it.rack()))
+              .toList());
+    }
+    CatalogStatus storage =
+        catalog.map(CatalogView::status).orElse(CatalogStatus.getDefaultInstance());
+    return Stream.concat(
+            CatalogLayout.weakness(racksOfCatalog(nodes)).stream(),
+            ZoneWarnings.of(racks, storage).stream())
+        .toList();
+  }
+
+  /** A remote member that is away does not tell its rack, but another node on its machine may. */
   private static List<String> racksOfCatalog(List<NodeStatus> nodes) {
     return nodes.stream()
         .filter(node -> node.role().equals(Role.CATALOG.label()))

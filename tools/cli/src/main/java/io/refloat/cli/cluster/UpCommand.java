@@ -31,6 +31,13 @@ final class UpCommand extends Subcommand {
       description = "Default: 5, so that each member of the catalog has its own.")
   private @Nullable Integer racks;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "Deal the racks out over zones. Each then has, by default, two racks and a coordinator.")
+  private @Nullable Integer zones;
+
   @Option(names = "--servers", paramLabel = "N", description = "Default: one a rack, at least 3.")
   private @Nullable Integer servers;
 
@@ -51,7 +58,7 @@ final class UpCommand extends Subcommand {
       paramLabel = "N",
       description =
           "3, 5, 7 or 9. Default: enough to bear a lost rack and a restart together, which is 9 on"
-              + " three racks, 7 on four, and otherwise 5.")
+              + " three racks or zones, 7 on four, and otherwise 5.")
   private @Nullable Integer catalogMembers;
 
   @Option(
@@ -86,14 +93,15 @@ final class UpCommand extends Subcommand {
     if (givenCredentials().isPresent()) {
       throw new CommandFailure("a local cluster makes its own certificates; give --tls");
     }
-    int rackCount = requireNonNullElse(racks, 5);
+    int zoneCount = requireNonNullElse(zones, 0);
+    int rackCount = requireNonNullElse(racks, zoneCount > 1 ? 2 * zoneCount : 5);
     var usual =
         new ClusterShape(
             rackCount,
             Math.max(rackCount, 3),
             Math.max(rackCount, 4),
-            2,
-            ClusterShape.safeCatalogMembers(rackCount));
+            Math.max(zoneCount, 2),
+            ClusterShape.safeCatalogMembers(zoneCount > 2 ? zoneCount : rackCount));
     LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual), tls);
     if (tls && local.credentials(AccessRole.NODE).isEmpty()) {
       throw new CommandFailure("a local cluster uses TLS only if --tls was given when it was new");
@@ -138,7 +146,8 @@ final class UpCommand extends Subcommand {
         requireNonNullElse(coordinators, otherwise.coordinators()),
         requireNonNullElse(catalogMembers, otherwise.catalogMembers()),
         requireNonNullElse(storage, otherwise.storage()),
-        otherwise.gateways());
+        otherwise.gateways(),
+        requireNonNullElse(zones, otherwise.zones()));
   }
 
   private static String describeGateway(LocalCluster local) {

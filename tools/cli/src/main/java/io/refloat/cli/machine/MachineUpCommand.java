@@ -5,6 +5,7 @@ import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
 import io.refloat.cli.frame.StorageOption;
+import io.refloat.environment.RackNames;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.localcluster.DeployedMachine;
@@ -56,6 +57,12 @@ final class MachineUpCommand extends MachineSubcommand {
 
   @Option(names = "--rack", paramLabel = "RACK", description = "The rack that it stands in.")
   private String rack = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone of that rack. Default: none.")
+  private String zone = "";
 
   @Option(
       names = "--listen",
@@ -202,7 +209,13 @@ final class MachineUpCommand extends MachineSubcommand {
       crews.put(role, crew(role));
     }
     return new MachinePlan(
-        host, listen, rack, shared.catalog(), named().coordinators(), crews, shared.hdfs());
+        host,
+        listen,
+        RackNames.of(zone, rack),
+        shared.catalog(),
+        named().coordinators(),
+        crews,
+        shared.hdfs());
   }
 
   private Crew crew(Role role) {

@@ -53,6 +53,7 @@ final class CatalogCommand extends NodeCommand {
 
   private CatalogSettings settings() {
     return new CatalogSettings(advertised(), catalog.members, dataDir)
+        .inRack(rack)
         .withListen(listen)
         .withSnapshotEvery(snapshotEvery)
         .withReplaceAfter(replaceAfter)

@@ -6,6 +6,7 @@ import io.refloat.cli.frame.Subcommand;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.RackNames;
 import io.refloat.environment.VersionGate;
 import io.refloat.monitoring.HttpPort;
 import io.refloat.monitoring.PrometheusMetrics;
@@ -50,6 +51,12 @@ abstract class NodeCommand extends Subcommand {
       paramLabel = "RACK",
       description = "The rack that it stands in.")
   String rack;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone of that rack, which is then known as ZONE/RACK. Default: none.")
+  private String zone = "";
 
   @Option(
       names = "--listen",
@@ -129,7 +136,10 @@ abstract class NodeCommand extends Subcommand {
   @Override
   protected final void run() throws Exception {
     checkName("--name", name);
-    checkName("--rack", rack);
+    rack = RackNames.of(zone, rack);
+    if (rack.length() > Limits.MAX_NAME_LENGTH || !RackNames.VALID.matcher(rack).matches()) {
+      checkName(zone.isEmpty() ? "--rack" : "--zone with --rack", rack);
+    }
     if (EVERY_INTERFACE.contains(advertised().host()) || advertised().port() == 0) {
       throw new CommandFailure("others cannot reach " + advertised() + "; give --advertise");
     }

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.fileservice.copysets.Topology;
 import io.refloat.protocol.files.Retirement;
 import java.util.Collection;
 import java.util.Collections;
@@ -57,5 +58,11 @@ public record NodeTable(
     List<String> latest =
         Stream.concat(Stream.of(node.name()), lastChanged.stream()).limit(changed.size()).toList();
     return new NodeTable(version + 1, Collections.unmodifiableNavigableMap(changed), latest);
+  }
+
+  public Topology topology() {
+    return Topology.of(
+        all().stream().map(NodeRecord::rack),
+        all().stream().filter(NodeRecord::alive).map(NodeRecord::rack));
   }
 }

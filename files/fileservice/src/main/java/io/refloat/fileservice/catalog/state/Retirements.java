@@ -1,6 +1,8 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.fileservice.copysets.Topology;
 import io.refloat.protocol.files.Retirement;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +78,14 @@ record Retirements(CatalogState state) {
       return Optional.of(
           "that would leave %d live file nodes in %d racks, and the data needs %d in %d: add some first"
               .formatted(left.size(), racksOf(left), Copysets.SIZE, racks));
+    }
+    Topology topology = state.nodes().topology();
+    int zones = topology.spreadOf(serving.stream().map(NodeRecord::rack)).zones();
+    // Members of version 5 know no zones, and all must apply a command alike.
+    if (!ClusterVersion.V6.isAfter(VersionCounter.versionIn(state))
+        && topology.spreadOf(left.stream().map(NodeRecord::rack)).zones() < zones) {
+      return Optional.of(
+          "the data needs live file nodes in %d zones: add some first".formatted(zones));
     }
     double room = FULLEST * left.stream().mapToDouble(NodeRecord::weight).sum();
     long bytes =

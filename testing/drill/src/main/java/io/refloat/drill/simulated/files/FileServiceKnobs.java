@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
  * The settings of one seed.
  *
  * @param faultsAtOnce how many faults may overlap
+ * @param zones over which the racks are dealt out; 0 for none
  */
 record FileServiceKnobs(
     int racks,
@@ -18,9 +19,31 @@ record FileServiceKnobs(
     Duration replaceAfter,
     Duration betweenBursts,
     int faultsAtOnce,
-    Timeouts timeouts) {
+    Timeouts timeouts,
+    int zones) {
   /** The limit on any outage. Faults follow each other, so one wait may span several. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  FileServiceKnobs(
+      int racks,
+      int fileNodes,
+      int catalogMembers,
+      Duration syncLatency,
+      Duration replaceAfter,
+      Duration betweenBursts,
+      int faultsAtOnce,
+      Timeouts timeouts) {
+    this(
+        racks,
+        fileNodes,
+        catalogMembers,
+        syncLatency,
+        replaceAfter,
+        betweenBursts,
+        faultsAtOnce,
+        timeouts,
+        0);
+  }
 
   static FileServiceKnobs draw(RandomGenerator random) {
     int racks = random.nextInt(3, 6);

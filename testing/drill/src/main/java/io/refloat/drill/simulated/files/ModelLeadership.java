@@ -88,7 +88,12 @@ final class ModelLeadership implements CatalogLeadership {
 
   @Override
   public CompletableFuture<Long> termOf(Address member) {
-    return CompletableFuture.completedFuture(term);
+    boolean answers =
+        consensus.members().stream()
+            .anyMatch(it -> it.name.equals(member.host()) && consensus.areInTouch(self, it));
+    return answers
+        ? CompletableFuture.completedFuture(term)
+        : CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
   }
 
   @Override

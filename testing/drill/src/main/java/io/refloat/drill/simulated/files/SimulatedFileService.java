@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.environment.RackNames;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -49,7 +50,8 @@ final class SimulatedFileService {
       var settings =
           new CatalogSettings(members.get(i), members, scratch)
               .withReplaceAfter(knobs.replaceAfter())
-              .withTimeouts(timeouts);
+              .withTimeouts(timeouts)
+              .inRack(rack(i, knobs));
       consensus.members().add(new CatalogHost(simulation, rack(i, knobs), settings, consensus));
     }
     for (int i = 0; i < knobs.fileNodes(); i++) {
@@ -182,6 +184,8 @@ final class SimulatedFileService {
   }
 
   private static String rack(int index, FileServiceKnobs knobs) {
-    return "rack-" + (index % knobs.racks() + 1);
+    int rack = index % knobs.racks();
+    return RackNames.of(
+        knobs.zones() == 0 ? "" : "zone-" + (rack % knobs.zones() + 1), "rack-" + (rack + 1));
   }
 }

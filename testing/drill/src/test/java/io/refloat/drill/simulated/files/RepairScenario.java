@@ -49,9 +49,13 @@ final class RepairScenario {
   }
 
   static void run(Path scratch, int racks, int nodes, Script script) {
+    run(scratch, 0, racks, nodes, script);
+  }
+
+  static void run(Path scratch, int zones, int racks, int nodes, Script script) {
     var knobs =
         new FileServiceKnobs(
-            racks, nodes, 3, Duration.ofMillis(8), WAIT, SECOND, 1, Timeouts.DEFAULT);
+            racks, nodes, 3, Duration.ofMillis(8), WAIT, SECOND, 1, Timeouts.DEFAULT, zones);
     Simulation.run(
         1,
         simulation -> {

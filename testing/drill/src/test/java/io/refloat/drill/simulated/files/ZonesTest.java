@@ -1,0 +1,135 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.environment.RackNames;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Twelve file nodes in as many racks, which are dealt out over zones. */
+class ZonesTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void everyFileLiesInAllZones(int zones) {
+    RepairScenario.run(
+        scratch,
+        zones,
+        12,
+        12,
+        it -> {
+          it.write(60, 100);
+          assertThat(it.files).allMatch(file -> zonesOf(it, file).size() == zones);
+        });
+  }
+
+  @Test
+  void aLostZonesCopiesAreMadeInTheOthersAndGoBackWhenItReturns() {
+    RepairScenario.run(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          it.write(20, 100);
+          for (StorageHost host : firstZone(it)) {
+            host.losePower();
+          }
+          it.write(10, 100);
+          it.await(60, status -> status.getUnderReplicated() > 0);
+          it.await(60, RepairScenario::isWhole);
+          assertThat(it.files)
+              .allMatch(file -> zonesOf(it, file).equals(Set.of("zone-2", "zone-3")));
+
+          for (StorageHost host : firstZone(it)) {
+            it.service.simulation.links().reconnect(host.name);
+            host.start();
+          }
+          it.await(60, _ -> it.files.stream().allMatch(file -> zonesOf(it, file).size() == 3));
+        });
+  }
+
+  @Test
+  void aLogGoesOnWithoutAZoneAndIsFencedThoughAllOtherNodesThenRestart() {
+    RepairScenario.run(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          for (StorageHost host : firstZone(it)) {
+            host.losePower();
+          }
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!firstZone(it).contains(node)) {
+              node.kill();
+              node.start();
+            }
+          }
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  @Test
+  void nothingIsAcknowledgedFromOneZoneOfThree() {
+    RepairScenario.run(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!firstZone(it).contains(node)) {
+              node.kill();
+            }
+          }
+          assertThatThrownBy(writer.append(new byte[1])::join)
+              .hasCauseInstanceOf(StorageException.class);
+        });
+  }
+
+  @Test
+  void aWholeZoneCannotRetire() {
+    RepairScenario.run(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          List<String> names =
+              it.service.fileNodes.stream()
+                  .filter(firstZone(it)::contains)
+                  .map(node -> node.name)
+                  .toList();
+          assertThatThrownBy(() -> it.service.catalog.retire(names, false, RepairScenario.WAIT))
+              .hasMessageContaining("in 3 zones");
+        });
+  }
+
+  private static List<StorageHost> firstZone(RepairScenario it) {
+    return it.service.hosts().stream().filter(host -> host.rack.startsWith("zone-1/")).toList();
+  }
+
+  private static Set<String> zonesOf(RepairScenario it, StoragePath file) {
+    return it.holdersOf(file).stream()
+        .map(node -> RackNames.zoneOf(it.node(node).rack))
+        .collect(Collectors.toSet());
+  }
+}
