@@ -26,6 +26,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Elections on a starved machine](catalog-elections.md)
 - [Repair](catalog-repair.md)
 - [Copysets](storage-copysets.md)
+- [Zones](zones.md)
 - [When a file is really gone](storage-lost-files.md)
 - [Evening out the disks, and retiring a file node](storage-disk-balance.md)
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
@@ -217,7 +218,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | F14 | [A good leader of the catalog is unseated while most members cannot call out](bug-good-catalog-leader-is-unseated.md) | open |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
-| F60 | [On three racks, an append can wait just over a second when a rack loses power](bug-append-waits-over-a-second-on-three-racks.md) | open |
+| F60 | [On three racks, an append can wait just over a second when a rack loses power](bug-append-waits-over-a-second-on-three-racks.md) | fixed |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | W1, W2, W3, A6 | [Operators were told that all was well](bug-operators-were-told-that-all-was-well.md) | fixed |

@@ -19,3 +19,8 @@ To refuse writes instead while a rack is away would make every lost rack an outa
 
 `TwoCopiesTest` has both histories, which look the same to every node that runs. In one the restarted node's disk is sound, and the test, which wants the fence to end, is expected to fail.
 In the other that disk is old: the fence is refused, and has every entry once the lost node is back. A rule that passed the first would lose an acknowledged entry in the second.
+
+## A shorter window
+
+After a quick restart of the third node, its writer suspected it for the rest of 3 s, and stayed on two copies meanwhile. A restart now clears the suspicion, and the log is on three copies within a second.
+`TwoCopiesTest.itIsOnThreeAgainWithinASecondOfTheThirdNodesRestart` failed without that for outages of 0.3 and 1.5 s. With two file nodes or more in each rack or zone, a log has three copies even while one is away.

@@ -229,3 +229,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | The field is new. Not yet reviewed |
 | `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | The same assertions. `HeldUpOnTheWireTest` checks that order with real clients. Not yet reviewed |
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | A file that is all deleted is now [compacted for that](garbage.md). Not yet reviewed |
+| `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. Not yet reviewed |

@@ -219,6 +219,7 @@ final class NodeDirectory implements AutoCloseable {
       view = loaded;
     }
     freeSpace.update(view);
+    health.update(view);
     loadedNanos = environment.nanos();
     if (loaded.showsUnrest()) {
       health.emptyBudget();

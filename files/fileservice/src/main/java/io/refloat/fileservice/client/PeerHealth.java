@@ -37,6 +37,7 @@ final class PeerHealth {
   private final Map<String, Latency> readsByNode = new ConcurrentHashMap<>();
   private final AtomicReference<Latency> allReads = new AtomicReference<>(new Latency(0, 0, 0));
   private final AtomicReference<Latency> scatter = new AtomicReference<>(new Latency(0, 0, 0));
+  private volatile Map<String, FileNodeInfo> latest = Map.of();
   private long budgetEmptyAtNanos;
 
   /** What it costs to do without a straggler, as a multiple of {@link Timeouts#lag}. */
@@ -58,7 +59,7 @@ final class PeerHealth {
   }
 
   /** Reads give up on a node so readily that writers do not mind what only readers have seen. */
-  private record Suspicion(String rack, long sinceNanos, boolean readsOnly) {}
+  private record Suspicion(FileNodeInfo node, long sinceNanos, boolean readsOnly) {}
 
   /** A smoothed mean and deviation, as TCP keeps of round trips. */
   private record Latency(long meanNanos, long deviationNanos, long atNanos) {
@@ -128,8 +129,20 @@ final class PeerHealth {
 
   /** The node has straggled or failed at a write. */
   void suspect(FileNodeInfo node) {
-    unproven.add(node.name());
-    add(node, false);
+    if (!hasRestarted(node)) {
+      unproven.add(node.name());
+      add(node, false);
+    }
+  }
+
+  /** Takes the catalog's news. What a node did before it restarted is not held against it. */
+  void update(NodeView view) {
+    latest = view.byName();
+    suspects.values().removeIf(it -> hasRestarted(it.node));
+  }
+
+  private boolean hasRestarted(FileNodeInfo node) {
+    return latest.getOrDefault(node.name(), node).boot() != node.boot();
   }
 
   void suspectForReads(FileNodeInfo node) {
@@ -161,7 +174,7 @@ final class PeerHealth {
 
   boolean anyInRackSince(String rack, long nanos) {
     return suspects.values().stream()
-        .anyMatch(it -> !it.readsOnly && it.rack.equals(rack) && it.sinceNanos - nanos > 0);
+        .anyMatch(it -> !it.readsOnly && it.node.rack().equals(rack) && it.sinceNanos - nanos > 0);
   }
 
   /** 2 for a suspect of any kind, 1 for its neighbour, and otherwise 0. */
@@ -199,8 +212,7 @@ final class PeerHealth {
   }
 
   private void add(FileNodeInfo node, boolean readsOnly) {
-    if (suspects.put(node.name(), new Suspicion(node.rack(), environment.nanos(), readsOnly))
-        == null) {
+    if (suspects.put(node.name(), new Suspicion(node, environment.nanos(), readsOnly)) == null) {
       suspicions.increment();
     }
   }
@@ -211,7 +223,7 @@ final class PeerHealth {
     }
     suspects.values().removeIf(it -> !isRecent(it.sinceNanos));
     return suspects.values().stream()
-        .filter(it -> it.rack.equals(rack) && (ofAnyKind || !it.readsOnly))
+        .filter(it -> it.node.rack().equals(rack) && (ofAnyKind || !it.readsOnly))
         .count();
   }
 

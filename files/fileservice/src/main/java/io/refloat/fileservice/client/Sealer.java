@@ -2,25 +2,17 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
-import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.protocol.files.CopiesGrpc;
-import io.refloat.protocol.files.Copy;
-import io.refloat.protocol.files.RevokeReply;
-import io.refloat.protocol.files.RevokeRequest;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -57,9 +49,9 @@ final class Sealer {
     if (open.getUnused()) {
       return false;
     }
-    CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(open, FileNodeInfo::alive);
-    int asked = answers.awaited().size();
-    List<Testimony> heard = hearAll(answers);
+    var revocation = new Revocation(nodes, open, FileNodeInfo::alive);
+    int asked = revocation.awaitedCount();
+    List<Testimony> heard = revocation.hearAll();
     return heard.size() == asked && SealChoice.from(heard, open).isEmpty();
   }
 
@@ -108,7 +100,7 @@ final class Sealer {
           .setUnused(true)
           .build();
     }
-    List<Testimony> heard = hearCopies(segment);
+    List<Testimony> heard = new Revocation(nodes, segment, _ -> true).hearEnough();
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
     try {
       return closeAt(choice, segment, heard);
@@ -132,7 +124,7 @@ final class Sealer {
   private Segment closeAt(SealChoice choice, Segment segment, List<Testimony> heard) {
     SegmentId id = SegmentId.of(segment.getId());
     List<FileNodeInfo> holders =
-        needsCopying(choice)
+        choice.needsCopying(maker::isDurable)
             ? maker.spread(id, choice.frames().length(), choice.holders(), true)
             : choice.holders();
     var sealed = OpenSegment.sealed(id, choice.frames(), holders).toBuilder();
@@ -149,62 +141,10 @@ final class Sealer {
   private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
     List<FileNodeInfo> revoked =
-        hearAll(revoke(segment, _ -> true)).stream().map(Testimony::node).toList();
+        new Revocation(nodes, segment, _ -> true).hearAll().stream().map(Testimony::node).toList();
     new GivenUpNodes(names).requireAllBut(revoked, segment);
     SegmentSalvage left = SegmentSalvage.of(log.path(), segment, nodes, names);
     return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
-  }
-
-  /** Of those that answer. */
-  private static List<Testimony> hearAll(CompletionQueue<FileNodeInfo, RevokeReply> answers) {
-    var heard = new ArrayList<Testimony>();
-    while (!answers.isExhausted()) {
-      Answer<FileNodeInfo, RevokeReply> answer = answers.next();
-      RevokeReply reply = answer.reply();
-      if (reply != null) {
-        heard.add(testimonyOf(answer.from(), reply));
-      }
-    }
-    return heard;
-  }
-
-  private static Testimony testimonyOf(FileNodeInfo node, RevokeReply reply) {
-    return new Testimony(
-        node, reply.getStanding(), FrameRange.of(reply.getExtent()), reply.getAcknowledgedEnd());
-  }
-
-  private boolean needsCopying(SealChoice choice) {
-    return choice.needsCopying(maker::isDurable);
-  }
-
-  private List<Testimony> hearCopies(Segment segment) {
-    long start = nodes.environment().nanos();
-    CompletionQueue<FileNodeInfo, RevokeReply> answers = revoke(segment, _ -> true);
-    var heard = new ArrayList<Testimony>();
-    Optional<SealChoice> choice = Optional.empty();
-    Duration soFar = Duration.ZERO;
-    while (!answers.isExhausted()) {
-      Duration limit =
-          choice.isPresent()
-              ? limitFor(choice.get(), answers.awaited(), soFar)
-              : nodes.timeouts().call();
-      Duration left = limit.minus(nodes.environment().since(start));
-      // In steps, since a node that is waited for may be found silent meanwhile.
-      Optional<Answer<FileNodeInfo, RevokeReply>> answer =
-          answers.next(Collections.min(List.of(left, nodes.timeouts().lagCheck())));
-      RevokeReply reply = answer.map(Answer::reply).orElse(null);
-      if (reply != null) {
-        heard.add(testimonyOf(answer.orElseThrow().from(), reply));
-        choice = SealChoice.from(heard, segment);
-        soFar = nodes.environment().since(start);
-      } else if (answer.isEmpty() && !left.isPositive()) {
-        break;
-      }
-    }
-    if (choice.isPresent() && needsCopying(choice.get())) {
-      answers.awaited().forEach(nodes.health()::suspect);
-    }
-    return heard;
   }
 
   private static StorageException refusal(Segment segment, List<Testimony> heard) {
@@ -227,45 +167,5 @@ final class Sealer {
       why = "too few copies of " + name + " answer";
     }
     return new StorageException(allHeard ? Reason.CORRUPT : Reason.UNAVAILABLE, why);
-  }
-
-  private CompletionQueue<FileNodeInfo, RevokeReply> revoke(
-      Segment segment, Predicate<FileNodeInfo> wanted) {
-    var answers = new CompletionQueue<FileNodeInfo, RevokeReply>(nodes.environment());
-    for (Copy copy : segment.getCopiesList()) {
-      for (FileNodeInfo node : nodes.holding(List.of(copy)).stream().filter(wanted).toList()) {
-        var request =
-            RevokeRequest.newBuilder()
-                .setNode(node.name())
-                .setSegment(segment.getId())
-                .setToken(copy.getToken());
-        answers.expect(
-            node,
-            nodes.call(
-                node, CopiesGrpc.getRevokeMethod(), request.build(), nodes.timeouts().call()));
-      }
-    }
-    return answers;
-  }
-
-  /**
-   * How long the unheard copies may take in all, when those that allow a choice took {@code soFar}.
-   */
-  private Duration limitFor(SealChoice choice, List<FileNodeInfo> unheard, Duration soFar) {
-    boolean allSilent = unheard.stream().allMatch(nodes::isSilent);
-    if (choice.witnesses() > 0 && allSilent) {
-      return Duration.ZERO;
-    }
-    if (choice.witnesses() < 2 && !allSilent) {
-      // Only this answer could show that the disks, or the one witness, have gone back in time.
-      return nodes.timeouts().call();
-    }
-    if (choice.witnesses() == 0 || needsCopying(choice)) {
-      // One more answer spares the fence a copy, or is slack beyond the fault model.
-      return nodes.health().limit(soFar, Cost.EXTRA_CALL);
-    }
-    return choice.frames().isEmpty()
-        ? Duration.ZERO
-        : nodes.health().limit(soFar, Cost.LATER_REPAIR);
   }
 }

@@ -191,6 +191,7 @@ final class LeaderFinder {
   private synchronized void believeIn(LeaderRoute contact) {
     if (!contact.equals(leader)) {
       leader = contact;
+      inquiries.values().forEach(LocateThrottle::endSearch);
       watchers.forEach(Signal::raise);
     }
   }

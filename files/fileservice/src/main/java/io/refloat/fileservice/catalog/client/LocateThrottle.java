@@ -47,6 +47,15 @@ final class LocateThrottle {
     unanswered = !answered;
   }
 
+  /**
+   * A leader has been found. The member may die while it holds our call, and be back as the next
+   * leader before that has timed out, so the next search does not wait for it.
+   */
+  void endSearch() {
+    underWay = false;
+    pause = Duration.ZERO;
+  }
+
   /** Whether the last call that ended had no answer. */
   boolean isUnanswered() {
     return unanswered;

@@ -26,7 +26,9 @@ class FileServiceRunTest {
     assertThat(run(101)).isEqualTo(run(101));
   }
 
-  /** This seed showed F60 under an earlier schedule. {@link LeadersRackTest} shows it now. */
+  /**
+   * This seed showed F60 under an earlier schedule. {@link LeadersRackTest} does not depend on one.
+   */
   @Test
   void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
     assertThat(run(4_200_773).acknowledgedWrites()).isPositive();

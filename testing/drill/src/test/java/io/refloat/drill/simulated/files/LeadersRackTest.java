@@ -4,7 +4,6 @@ import io.refloat.drill.Violations;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Workload;
 import io.refloat.environment.Timeouts;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,10 +41,9 @@ class LeadersRackTest {
     }
   }
 
-  /** About one cut in seven shows the bug, so the test does not depend on one schedule. */
+  /** About one cut in seven showed F60, so the test does not depend on one schedule. */
   @Test
-  @KnownBug(id = "F60", failsWith = "an append took PT1.")
-  void noAppendWaitsOverASecondWhenTheLeadersRackLosesPower() {
+  void noAppendWaitsOverASecondNorAFenceOverThreeWhenTheLeadersRackLosesPower() {
     Simulation.run(1, this::cutAgainAndAgain);
   }
 
@@ -55,7 +53,7 @@ class LeadersRackTest {
     service.start();
     var waits =
         new MaskedWaits(simulation.driver(), Timeouts.DEFAULT, new WaitTimes(), new WaitTimes());
-    waits.excuseFences(); // no cut waits for repair to deal with the last restart
+
     new Workload(simulation.driver(), THREE_RACKS.load(), service::connect, waits, new Violations())
         .start(new SplittableRandom(simulation.random().nextLong()));
     for (int cut = 0; cut < CUTS; cut++) {

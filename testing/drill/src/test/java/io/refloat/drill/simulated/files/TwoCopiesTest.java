@@ -42,6 +42,28 @@ class TwoCopiesTest {
         });
   }
 
+  /** F3 can strike for as long as the log is on two copies. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_500, 10_000})
+  void itIsOnThreeAgainWithinASecondOfTheThirdNodesRestart(int downMillis) {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-1").kill();
+          writer.append(new byte[1]).join();
+          it.driver.sleep(Duration.ofMillis(downMillis));
+          it.node("file-node-1").start();
+          it.driver.sleep(RepairScenario.SECOND);
+          assertThat(it.segmentsOf(LOG))
+              .filteredOn(segment -> !segment.hasSealed() && !segment.getUnused())
+              .isNotEmpty()
+              .allMatch(segment -> segment.getCopiesCount() == 3);
+        });
+  }
+
   /** It would need the hung disk after a restart, though nothing could be stored there. */
   @ParameterizedTest
   @ValueSource(ints = {500, 2_000, 3_050, 3_150, 3_250, 3_350})

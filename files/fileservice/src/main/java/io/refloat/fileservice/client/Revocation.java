@@ -1,0 +1,139 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.client.SealChoice.Testimony;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.Segment;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Destroys the tokens of one open segment, and hears what its copies hold. For one thread. */
+final class Revocation {
+  private final NodeDirectory nodes;
+  private final Segment segment;
+  private final long startNanos;
+  private final CompletionQueue<FileNodeInfo, RevokeReply> answers;
+  private final Map<String, FileNodeInfo> awaited = new LinkedHashMap<>();
+  private final Map<String, Testimony> heard = new LinkedHashMap<>();
+  private Duration untilLastReply = Duration.ZERO;
+
+  /** Calls those of its nodes that are {@code wanted}. */
+  Revocation(NodeDirectory nodes, Segment segment, Predicate<FileNodeInfo> wanted) {
+    this.nodes = nodes;
+    this.segment = segment;
+    this.startNanos = nodes.environment().nanos();
+    this.answers = new CompletionQueue<>(nodes.environment());
+    nodes.holding(segment.getCopiesList()).stream().filter(wanted).forEach(this::ask);
+  }
+
+  int awaitedCount() {
+    return awaited.size();
+  }
+
+  /** Of all that answer. */
+  List<Testimony> hearAll() {
+    while (!answers.isExhausted()) {
+      take(answers.next());
+    }
+    return heard();
+  }
+
+  /** Of as many as a seal should wait for, which may still be too few. */
+  List<Testimony> hearEnough() {
+    while (!awaited.isEmpty()) {
+      Duration left = limit().minus(nodes.environment().since(startNanos));
+      // In steps, since a node may be found silent meanwhile, or be back without our call.
+      var answer = answers.next(Collections.min(List.of(left, nodes.timeouts().lagCheck())));
+      if (answer.isEmpty() && !left.isPositive()) {
+        break;
+      }
+      answer.ifPresentOrElse(this::take, this::askThoseThatAreBack);
+    }
+    if (choice().filter(this::needsCopying).isPresent()) {
+      awaited.values().forEach(nodes.health()::suspect);
+    }
+    return heard();
+  }
+
+  private void ask(FileNodeInfo node) {
+    long token =
+        segment.getCopiesList().stream()
+            .filter(it -> it.getNode().equals(node.name()))
+            .findAny()
+            .orElseThrow()
+            .getToken();
+    var request =
+        RevokeRequest.newBuilder().setNode(node.name()).setSegment(segment.getId()).setToken(token);
+    awaited.put(node.name(), node);
+    answers.expect(
+        node,
+        nodes.call(node, CopiesGrpc.getRevokeMethod(), request.build(), nodes.timeouts().call()));
+  }
+
+  private void askThoseThatAreBack() {
+    for (FileNodeInfo asked : List.copyOf(awaited.values())) {
+      nodes.named(List.of(asked.name())).stream()
+          .filter(now -> now.boot() != asked.boot())
+          .forEach(this::ask);
+    }
+  }
+
+  private void take(CompletionQueue.Answer<FileNodeInfo, RevokeReply> answer) {
+    FileNodeInfo node = answer.from();
+    RevokeReply reply = answer.reply();
+    if (awaited.remove(node.name(), node) && reply != null) {
+      heard.put(
+          node.name(),
+          new Testimony(
+              node,
+              reply.getStanding(),
+              FrameRange.of(reply.getExtent()),
+              reply.getAcknowledgedEnd()));
+      untilLastReply = nodes.environment().since(startNanos);
+    }
+  }
+
+  private List<Testimony> heard() {
+    return List.copyOf(heard.values());
+  }
+
+  private Optional<SealChoice> choice() {
+    return SealChoice.from(heard(), segment);
+  }
+
+  private boolean needsCopying(SealChoice choice) {
+    return choice.needsCopying(new CopyPlacement(nodes)::isDurable);
+  }
+
+  /** How long the unheard copies may take in all. */
+  private Duration limit() {
+    SealChoice choice = choice().orElse(null);
+    if (choice == null) {
+      return nodes.timeouts().call();
+    }
+    boolean allSilent =
+        nodes.named(List.copyOf(awaited.keySet())).stream().allMatch(nodes::isSilent);
+    if (choice.witnesses() > 0 && allSilent) {
+      return Duration.ZERO;
+    }
+    if (choice.witnesses() < 2 && !allSilent) {
+      // Only this answer could show that the disks, or the one witness, have gone back in time.
+      return nodes.timeouts().call();
+    }
+    if (choice.witnesses() == 0 || needsCopying(choice)) {
+      // One more answer spares the fence a copy, or is slack beyond the fault model.
+      return nodes.health().limit(untilLastReply, Cost.EXTRA_CALL);
+    }
+    return choice.frames().isEmpty()
+        ? Duration.ZERO
+        : nodes.health().limit(untilLastReply, Cost.LATER_REPAIR);
+  }
+}
