@@ -28,8 +28,17 @@ Either the two catch up with the third, or they outvote it. We keep what is righ
 
 That argument overlooked that suspended machines do not answer. With [anchored clocks](anchored-clocks.md) both tests pass, and no lead is believed on one machine's word while another's clock answers (`RunningTimeTest.norDoesOneAtSixtyTimesItsRate`).
 
-A fast clock is still believed while its machine has the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
-On the file service it takes a new coordinator, which inherits no anchors of file nodes, and the restart of every other server.
-With two machines, on any storage, it is believed if it [turns fast just as its calls go unanswered](independent-test-of-time.md), and such leads add up (`FastClockTest.norOneSoundOne`).
+A fast clock was still believed while its machine had the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
+On the file service it took a new coordinator, which inherited no anchors of file nodes, and the restart of every other server.
+With two machines, on any storage, it was believed if it [turned fast just as its calls went unanswered](independent-test-of-time.md), and such leads added up (`FastClockTest.norOneSoundOne`).
 
-**Test.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.
+Three changes ended those. One machine's lead now always needs a second machine's word.
+
+- **Rule 2 needs another's wall clock with two machines too.** That had been left out because a suspension could then put timestamps behind, which [the carried time](carried-time.md) has cured.
+  A lead that is within a second of that wall clock is believed at once, as it cannot add up. Without that, suspensions of 0.7 s left timestamps a second behind.
+- **A new coordinator inherits the anchors of file nodes from the servers,** which show them while no coordinator tells them the time. We had planned to log them. But a server whose clock could be believed has run on, and so has them, and nothing need be stored.
+- **A cold start on one machine's word goes no further than most wall clocks,** if those have reached the record. That covers file nodes that restarted too. Its price: if most wall clocks jump back just then, by less than the time since the record, timestamps follow them until they return.
+
+What is left is a cluster in which only one machine has a clock. It sees the same in four minutes at twice the rate as in eight at the true one. A client's clock would be one word against one, and clients are suspended far more often than servers run fast.
+
+**Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes. `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

@@ -222,7 +222,8 @@ public final class AnchoredClock {
         voices(readings),
         walls,
         !isVoid && (isOnlyMachine || isFromEveryone),
-        !isOnlyMachine && expectsOthers);
+        !isOnlyMachine && expectsOthers,
+        isOnlyMachine);
   }
 
   private List<ClockReading> withOwn(List<ClockReading> readings) {

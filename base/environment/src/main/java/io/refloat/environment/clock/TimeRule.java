@@ -21,13 +21,15 @@ final class TimeRule {
    * @param machine its own
    * @param isFromEveryone no clock that could know a later time is silent
    * @param expectsOthers another machine has an anchored clock, or had one at the last decision
+   * @param isOnlyMachine its processes stand for machines, though none can run fast alone
    */
   record Evidence(
       String machine,
       List<Voice> voices,
       List<Wall> walls,
       boolean isFromEveryone,
-      boolean expectsOthers) {}
+      boolean expectsOthers,
+      boolean isOnlyMachine) {}
 
   private final ClockLimits limits;
 
@@ -42,10 +44,14 @@ final class TimeRule {
     if (earliest == null) {
       return Optional.empty();
     }
-    Optional<Voice> leader = oneThatRanAlone(heard.voices(), agreed.orElse(earliest));
+    Bounds others = agreed.orElse(earliest);
+    Optional<Voice> leader = oneThatRanAlone(heard.voices(), others);
     if (leader.isPresent()) {
       return leader
-          .filter(it -> agreed.isEmpty() || isSeconded(it, agreed.get(), heard.voices()))
+          .filter(
+              it ->
+                  isSeconded(it, others, heard.voices())
+                      || (agreed.isEmpty() && isHarmless(it, heard)))
           .map(Voice::time);
     }
     return agreed
@@ -85,15 +91,23 @@ final class TimeRule {
   }
 
   /**
-   * A clock that ran fast while it was cut off leads in the same way. So it overrules two machines
+   * A clock that ran fast while it was cut off leads in the same way. So it overrules the others
    * only once another's wall clock has been put forward, and is nearer to its time than to theirs.
    */
-  private boolean isSeconded(Voice leader, Bounds agreed, List<Voice> voices) {
-    long halfway = (leader.time().least() + agreed.most()) / 2;
+  private boolean isSeconded(Voice leader, Bounds others, List<Voice> voices) {
+    long halfway = (leader.time().least() + others.most()) / 2;
     return voices.stream()
         .filter(it -> !it.machine().equals(leader.machine()))
         .map(Voice::wall)
         .anyMatch(it -> it.least() > halfway && it.isNear(leader.time(), limits.skew()));
+  }
+
+  /** Such leads cannot add up, since the other machine's wall clock would fall behind. */
+  private boolean isHarmless(Voice leader, Evidence heard) {
+    return heard.isOnlyMachine()
+        || heard.voices().stream()
+            .filter(it -> !it.machine().equals(leader.machine()))
+            .anyMatch(it -> it.wall().isNear(leader.time(), limits.lead()));
   }
 
   /**

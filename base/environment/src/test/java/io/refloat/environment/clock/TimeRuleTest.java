@@ -78,15 +78,15 @@ class TimeRuleTest {
   }
 
   private Optional<Bounds> ofSome(Voice... voices) {
-    return rule.decide(new Evidence("a", List.of(voices), List.of(), false, true));
+    return rule.decide(new Evidence("a", List.of(voices), List.of(), false, true, false));
   }
 
   private Optional<Bounds> ofAll(Voice... voices) {
-    return rule.decide(new Evidence("a", List.of(voices), List.of(), true, true));
+    return rule.decide(new Evidence("a", List.of(voices), List.of(), true, true, false));
   }
 
   private Optional<Bounds> withWall(Voice voice, Wall wall) {
-    return rule.decide(new Evidence("a", List.of(voice), List.of(wall), false, true));
+    return rule.decide(new Evidence("a", List.of(voice), List.of(wall), false, true, false));
   }
 
   private static Voice at(String machine, long time) {

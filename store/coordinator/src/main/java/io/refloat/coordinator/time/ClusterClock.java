@@ -4,7 +4,9 @@ import static io.refloat.environment.clock.ClockLimits.micros;
 
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.time.Ballot.Tally;
+import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.Bounds;
 import io.refloat.environment.clock.ClockLimits;
@@ -115,6 +117,10 @@ final class ClusterClock {
   boolean heard(String node, ClockReport report) {
     LocalClock.State now = anchored.now();
     ClockReading arrived = TimeWire.decode(node, report, Bounds.exactly(now.monotonic()));
+    if (!now.isAnchored()
+        && TimeSteps.coldStartsIn(report.getSteps()) == now.steps().coldStarts()) {
+      inherit(report);
+    }
     long lead =
         arrived.own() != null && arrived.own().coldStarts() == now.steps().coldStarts()
             ? anchored.leadOf(arrived).map(Bounds::least).orElse(Long.MAX_VALUE)
@@ -135,6 +141,18 @@ final class ClusterClock {
       anchored.note(TimeWire.decode(node, report, new Bounds(after, now.monotonic())));
     }
     return agrees;
+  }
+
+  /** Takes up the anchors that an earlier coordinator gave out: the freshest for each clock. */
+  private void inherit(ClockReport report) {
+    for (Anchor shown : report.getAnchorsList().stream().map(TimeWire::decode).toList()) {
+      if (anchored
+          .anchorOf(shown.process())
+          .filter(it -> it.checkedAt() >= shown.checkedAt())
+          .isEmpty()) {
+        anchored.hold(shown);
+      }
+    }
   }
 
   /** Call it often. A process that stalls between any two rounds sees time pass only here. */
@@ -206,7 +224,10 @@ final class ClusterClock {
     ColdStart.Origin origin =
         isFirst
             ? new ColdStart.Origin(most.map(Consensus::offsetMicros).orElse(tally.earliest()), true)
-            : spell.originBy(anchored.voices(readings), now.monotonic());
+            : spell.originBy(
+                anchored.voices(readings),
+                most.map(it -> it.offsetMicros() - vote.steps().shiftMicros()),
+                now.monotonic());
     Duration patience = timeouts.clockCatchUp();
     if (awaitsAServer && !anchored.voices(readings).isEmpty()) {
       patience = timeouts.giveUp().plus(timeouts.longestGrace());

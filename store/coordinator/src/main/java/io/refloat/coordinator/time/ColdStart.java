@@ -4,6 +4,7 @@ import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.Voice;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -62,8 +63,12 @@ final class ColdStart {
     return waitedMicros >= micros && marksAskedAt >= now.evenSince();
   }
 
-  /** As much as any process saw pass, but no more than every clock shows. */
-  Origin originBy(List<Voice> voices, long now) {
+  /**
+   * As much as any process saw pass, but no more than every clock shows.
+   *
+   * @param byWalls the running time by most wall clocks. One machine alone does not lead them far
+   */
+  Origin originBy(List<Voice> voices, Optional<Long> byWalls, long now) {
     long known = knownMicros - now;
     long seen =
         voices.stream().mapToLong(it -> it.seen().least()).reduce(carriedMicros - now, Math::max);
@@ -73,7 +78,15 @@ final class ColdStart {
             .filter(it -> it.time().most() >= known - limits.gap())
             .mapToLong(it -> it.time().least())
             .min();
-    long offset = Math.max(known, Math.min(seen, earliest.orElse(seen)));
+    long shown = Math.min(seen, earliest.orElse(seen));
+    boolean isOneWord = voices.stream().map(Voice::machine).distinct().count() <= 1;
+    long offset =
+        Math.max(
+            known,
+            byWalls
+                .filter(
+                    it -> isOneWord && it >= known - limits.skew() && it < shown - limits.skew())
+                .orElse(shown));
     boolean ranOn =
         earliest.isPresent()
             && voices.stream()

@@ -9,10 +9,12 @@ import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.Bounds;
 import io.refloat.environment.clock.CarriedTime;
 import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.clock.Clocks;
+import io.refloat.protocol.control.ClockAnchor;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class ServerClock {
   private final RecordedTime recorded;
   private volatile Confirmed confirmed = new Confirmed(0, 0);
   private volatile boolean isOnlyMachine;
+  private volatile long toldAt;
 
   /** How far the wall clock was ahead when a client's clock bore it out, or 0. */
   private volatile long borneOutMicros;
@@ -135,10 +138,23 @@ public final class ServerClock {
 
   public ClockReport report() {
     Clocks after = coordinatorsClocks;
-    return TimeWire.encode(anchored.ownReading()).toBuilder()
+    ClockReading own = anchored.ownReading();
+    return TimeWire.encode(own).toBuilder()
+        .addAllAnchors(anchorsForANewCoordinator(own))
         .setMadeAfter(after)
         .setWallIsBorneOut(isWallBorneOut())
         .build();
+  }
+
+  /** With them it need not take this clock's word. They go with the steps of {@code own}. */
+  private List<ClockAnchor> anchorsForANewCoordinator(ClockReading own) {
+    ClockReading.OwnAnchor anchor = own.own();
+    if (anchor == null || own.clocks().monotonic() - toldAt <= limits.gap()) {
+      return List.of();
+    }
+    List<ClockAnchor> held =
+        anchored.anchors().stream().filter(Anchor::isStorage).map(TimeWire::encode).toList();
+    return anchor.coldStarts() == steps().coldStarts() ? held : List.of();
   }
 
   /** Takes in a coordinator's answer, however late. False if it was of no use. */
@@ -155,6 +171,7 @@ public final class ServerClock {
       return false;
     }
     anchors.stream().filter(it -> it.process() != process).forEach(anchored::hold);
+    toldAt = old.monotonic();
     isOnlyMachine = time.getOnlyMachine();
     anchored.setOnlyMachine(isOnlyMachine);
     if (steps.coldStarts() != old.steps().coldStarts()) {

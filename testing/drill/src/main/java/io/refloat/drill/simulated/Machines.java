@@ -69,6 +69,7 @@ final class Machines {
 
   boolean loseQuestionsToWitnesses;
   boolean storageShowsItsClock;
+  @Nullable SimulatedNode hearsNoFileNode;
   long mostColdStartsTold;
   Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
@@ -133,7 +134,8 @@ final class Machines {
     InvocationHandler handler =
         (_, method, arguments) -> {
           if (method.getName().equals("readClocks")) {
-            var calls = new ArrayList<>(fileNodes.read(node, (Integer) arguments[0]));
+            int most = node.equals(hearsNoFileNode) ? 0 : (Integer) arguments[0];
+            var calls = new ArrayList<>(fileNodes.read(node, most));
             if (storageShowsItsClock) {
               calls.add(
                   CompletableFuture.completedFuture(

@@ -10,8 +10,8 @@ import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +25,6 @@ class FastClockTest {
   }
 
   @Test
-  @KnownBug(id = "C48", failsWith = "[after 55 s]")
   void norOneSoundOne() {
     expiresNothingEarlyWhileCutOff(2, 1);
   }
@@ -46,6 +45,34 @@ class FastClockTest {
           fast.processes().forEach(it -> it.runAt(1));
 
           assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn(boolean fileNodesRestartToo) {
+    run(
+        3,
+        cluster -> {
+          Machine fast = cluster.machines.all.getLast();
+          List<Machine> sound = cluster.machines.all.subList(0, 2);
+          cluster.put("r");
+          if (!fileNodesRestartToo) {
+            cluster.setClocks(ofHours(2)); // so that only their monotonic clocks can tell
+          }
+          cluster.simulation.links().isolate(fast.toString());
+          fast.processes().forEach(it -> it.runAt(10));
+          sound.forEach(fileNodesRestartToo ? Machine::cutPower : Machine::killCoordinator);
+          cluster.sleep(ofSeconds(2));
+          fast.processes().forEach(it -> it.runAt(1));
+          cluster.machines.hearsNoFileNode = fast.server();
+          sound.forEach(fileNodesRestartToo ? Machine::start : Machine::restartServer);
+          sound.forEach(Machine::restore);
+          cluster.simulation.links().reconnect(fast.toString());
+          cluster.sleep(ofSeconds(50));
+
+          assertThat(cluster.has("r")).as("after 52 s").isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
         });
   }
 
