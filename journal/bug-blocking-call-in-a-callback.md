@@ -1,6 +1,6 @@
 # One blocking call in a callback stopped requests for 70 s
 
-Id: U9. Status: open in part.
+Id: U9. Status: fixed.
 
 Found by: trying what users of like systems have met.
 
@@ -13,12 +13,19 @@ The callback ran on an event loop that the whole process shares, and waited for 
 
 | option | verdict |
 |---|---|
-| Complete every future on an executor | Any callback would work. But each request would pay a hand-off between threads, and the executor would need no bound. Not built or measured |
+| Complete every future on an executor | Any callback would work. But each request would pay a hand-off between threads, and the executor would need no bound. Built in the end; see below |
 | Refuse on Netty's threads | Misses the timer's thread, and an application's thread that runs others' completions in `CombiningLock` |
-| **Mark the thread while it completes a future** | Chosen. It is the same on any thread, and in the simulation |
+| Mark the thread while it completes a future | Chosen at first. It is the same on any thread, and in the simulation |
 
-Blocking calls look at the mark before they send, so a refused write has no effect. `ReplyFuture` also refuses `join` and `get`, which are the same mistake.
+Blocking calls looked at the mark before they sent, so a refused write had no effect. The futures also refused `join` and `get`, which are the same mistake.
 
-A callback that blocks on something else, such as a lock, a sleep or a future from `allOf`, is not noticed. With `allOf(...).join()` over 30 reads, [the 70 s were still there](independent-test-of-plain-use.md). The first option would cure that. One that is added after its future has completed runs on the caller's thread, and works.
+A callback that blocked on something else, such as a lock, a sleep or a future from `allOf`, was not noticed. With `allOf(...).join()` over 30 reads, [the 70 s were still there](independent-test-of-plain-use.md).
 
-Tests: `CallbackTest`, and for the known bug `StoreCommandsTest.aCallbackThatWaitsForAllOfItsReadsGetsThem`.
+## The cure
+
+No list of ways to block is complete, so the mark is gone, and `CallbackThreads` completes the application's futures. We were wrong that each request would pay for that.
+A blocking call has no callbacks, so the network's thread still wakes its caller directly, as it does for the gateway (`Table.awaited`). The rest share one thread, which wakes once for a burst of answers. A lone asynchronous request does pay one more wake.
+
+When a completion has waited 5 ms, another thread joins until the queue is empty. While none ends, the number that join doubles, so a thousand callbacks that all block are all running within 0.1 s.
+
+Tests: `CallbackTest`, and on real sockets `StoreCommandsTest.aCallbackThatWaitsForAllOfItsReadsGetsThem`, which was the known bug.

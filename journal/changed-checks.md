@@ -230,3 +230,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | The same assertions. `HeldUpOnTheWireTest` checks that order with real clients. Not yet reviewed |
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | A file that is all deleted is now [compacted for that](garbage.md). Not yet reviewed |
 | `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. Not yet reviewed |
+| `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | The promise was either. `Admin.cancel` left the list, as the scripted coordinator has no such method. Not yet reviewed |

@@ -24,6 +24,10 @@ public interface RowTransport {
 
   CompletableFuture<Got> get(String table, Get get);
 
+  default List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
+    return gets.stream().map(get -> get(table, get)).toList();
+  }
+
   CompletableFuture<ScanReply> scan(String table, ScanRequest scan);
 
   /** Scans that have one timeout between them, which begins now: the pieces of one row. */
@@ -37,6 +41,11 @@ public interface RowTransport {
    * ids returns itself.
    */
   default RowTransport pinned(long tableId) {
+    return this;
+  }
+
+  /** For a caller that sends no more until it has its answers, so that lingering gains nothing. */
+  default RowTransport awaited() {
     return this;
   }
 

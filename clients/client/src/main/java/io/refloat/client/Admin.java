@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,9 +57,15 @@ public final class Admin {
 
   private final ActiveCoordinator coordinator;
   private final Environment environment;
+  private final Executor callbacks;
   private final Duration timeout;
 
-  Admin(ActiveCoordinator coordinator, Environment environment, Duration timeout) {
+  Admin(
+      ActiveCoordinator coordinator,
+      Environment environment,
+      Executor callbacks,
+      Duration timeout) {
+    this.callbacks = callbacks;
     this.coordinator = coordinator;
     this.environment = environment;
     this.timeout = timeout;
@@ -78,7 +85,8 @@ public final class Admin {
    * An operation that has been accepted goes on.
    */
   public Operation run(OperationRequest request, CompletableFuture<?> left) {
-    Operation ended = await(RefloatException.await(() -> submitAsync(request, left), true));
+    Operation ended =
+        await(RefloatException.await(() -> submitAsync(request, left, Runnable::run), true));
     if (ended.getState() == Operation.State.ROLLED_BACK) {
       throw new RefloatException(
           Code.ROLLED_BACK,
@@ -90,14 +98,16 @@ public final class Admin {
 
   /** Returns the operation's id, without waiting for its end. */
   public long submit(OperationRequest request) {
-    return RefloatException.await(() -> submitAsync(request), true);
+    return RefloatException.await(
+        () -> submitAsync(request, new CompletableFuture<>(), Runnable::run), true);
   }
 
   public CompletableFuture<Long> submitAsync(OperationRequest request) {
-    return submitAsync(request, new CompletableFuture<>());
+    return submitAsync(request, new CompletableFuture<>(), callbacks);
   }
 
-  private CompletableFuture<Long> submitAsync(OperationRequest request, CompletableFuture<?> left) {
+  private CompletableFuture<Long> submitAsync(
+      OperationRequest request, CompletableFuture<?> left, Executor completer) {
     SubmitRequest message = request.message;
     if (message.getToken().isEmpty()) {
       var token = new byte[16];
@@ -105,7 +115,9 @@ public final class Admin {
       message = message.toBuilder().setToken(HexFormat.of().formatHex(token)).build();
     }
     return RefloatException.translating(
-        change(AdminGrpc.getSubmitMethod(), message, left).thenApply(SubmitReply::getId), true);
+        change(AdminGrpc.getSubmitMethod(), message, left).thenApply(SubmitReply::getId),
+        true,
+        completer);
   }
 
   /**

@@ -19,9 +19,8 @@ import java.util.Optional;
  * same time travel together. Data goes straight to the servers, so it keeps flowing while the
  * coordinator is away.
  *
- * <p>Futures complete on the client's own threads, so their callbacks must not block. There, a
- * blocking call of any client throws {@link IllegalStateException} and sends nothing. So does a
- * wait for one of these futures, though its request goes on.
+ * <p>Futures complete on threads that the client keeps for that. A callback may block, even for
+ * another answer, though that can delay other callbacks by some milliseconds.
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
@@ -29,6 +28,7 @@ public final class RefloatClient implements AutoCloseable {
   private final Router router;
   private final RowTransport rows;
   private final Admin admin;
+  private final CallbackThreads callbacks;
 
   private RefloatClient(
       List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
@@ -38,7 +38,8 @@ public final class RefloatClient implements AutoCloseable {
     this.router =
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
-    this.admin = new Admin(coordinator, environment, options.timeout());
+    this.callbacks = new CallbackThreads(environment);
+    this.admin = new Admin(coordinator, environment, callbacks, options.timeout());
     this.rows = router.transport();
   }
 
@@ -47,6 +48,7 @@ public final class RefloatClient implements AutoCloseable {
     this.coordinator = shared.coordinator;
     this.router = shared.router;
     this.admin = shared.admin;
+    this.callbacks = shared.callbacks;
     this.rows = rows;
   }
 
@@ -90,7 +92,7 @@ public final class RefloatClient implements AutoCloseable {
 
   /** A handle that costs nothing. Whether the table exists shows at the first request. */
   public Table table(String name) {
-    return new Table(name, rows);
+    return new Table(name, rows, callbacks);
   }
 
   /** For drills: the same connection, with its reads and writes carried in another way. */
@@ -106,7 +108,7 @@ public final class RefloatClient implements AutoCloseable {
   /** Fails the requests that are still outstanding. */
   @Override
   public void close() {
-    router.close();
+    callbacks.completeHere(router::close);
     coordinator.close();
     network.close();
   }

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,23 +133,25 @@ public class RefloatException extends RuntimeException {
         Objects.requireNonNullElse(status.getDescription(), failure.toString()));
   }
 
-  /** Makes {@code future} fail only with a RefloatException. */
-  static <T> CompletableFuture<T> translating(CompletableFuture<T> future, boolean changes) {
-    var translated = new ReplyFuture<T>();
-    future.whenComplete(
+  /** Makes {@code future} fail only with a RefloatException, and complete on {@code callbacks}. */
+  static <T> CompletableFuture<T> translating(
+      CompletableFuture<T> future, boolean changes, Executor callbacks) {
+    var translated = new CompletableFuture<T>();
+    BiConsumer<T, @Nullable Throwable> complete =
         (value, failure) -> {
           if (failure == null) {
-            ReplyFuture.callBack(() -> translated.complete(value));
+            translated.complete(value);
           } else {
-            ReplyFuture.callBack(() -> translated.completeExceptionally(from(failure, changes)));
+            translated.completeExceptionally(from(failure, changes));
           }
-        });
+        };
+    // One that has not been returned yet has no callbacks.
+    future.whenCompleteAsync(complete, future.isDone() ? Runnable::run : callbacks);
     return translated;
   }
 
-  /** Makes a call that has a deadline of its own, and waits for it. A callback sends nothing. */
+  /** Makes a call that has a deadline of its own, and waits for it. */
   static <T> T await(Supplier<CompletableFuture<T>> call, boolean changes) {
-    ReplyFuture.requireMayBlock();
     try {
       return call.get().get();
     } catch (ExecutionException e) {

@@ -14,6 +14,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ public final class Scanner implements Iterable<Row> {
   private static final int MAX_TRIES_AT_A_ROW = 10;
 
   private final RowTransport router;
+  private final Executor callbacks;
   private final String table;
   private final Scan scan;
   private final Consumer<Row> pieceListener;
@@ -85,6 +87,7 @@ public final class Scanner implements Iterable<Row> {
 
   Scanner(
       RowTransport router,
+      Executor callbacks,
       String table,
       Scan scan,
       Consumer<Row> pieceListener,
@@ -92,6 +95,7 @@ public final class Scanner implements Iterable<Row> {
     this.callerHasLeft = callerHasLeft;
     this.pieceListener = pieceListener;
     this.router = router;
+    this.callbacks = callbacks;
     this.table = table;
     this.scan = scan;
     this.rowsLeft = scan.maxRows();
@@ -106,7 +110,7 @@ public final class Scanner implements Iterable<Row> {
    * failed, timed out or was cancelled, this one has its rows.
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
-    return nextPageAsync(router.scansWithOneTimeout(table));
+    return nextPageAsync(router.scansWithOneTimeout(table), callbacks);
   }
 
   /**
@@ -126,7 +130,7 @@ public final class Scanner implements Iterable<Row> {
     return Optional.ofNullable(position);
   }
 
-  CompletableFuture<List<Row>> nextPageAsync(RowTransport.Scans scans) {
+  CompletableFuture<List<Row>> nextPageAsync(RowTransport.Scans scans, Executor completer) {
     if (!fetched.isEmpty()) {
       var rest = new ArrayList<>(fetched);
       fetched.clear();
@@ -139,13 +143,13 @@ public final class Scanner implements Iterable<Row> {
       page = new CompletableFuture<>();
       fill(page, scans);
     }
-    lastOffer = new Offer(page, RefloatException.translating(page, false));
+    lastOffer = new Offer(page, RefloatException.translating(page, false, completer));
     return lastOffer.given();
   }
 
   private void fetchPage() {
-    ReplyFuture.requireMayBlock();
-    CompletableFuture<List<Row>> page = nextPageAsync();
+    CompletableFuture<List<Row>> page =
+        nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run);
     try {
       RefloatException.await(() -> page, false);
     } finally {

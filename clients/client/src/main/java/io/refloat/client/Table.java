@@ -1,11 +1,13 @@
 package io.refloat.client;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +30,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table {
   private static final WriteResult APPLIED = new WriteResult(true, List.of());
+  private static final int GETS_AT_ONCE = 4_096;
 
   private final String name;
   private final RowTransport router;
+  private final Executor callbacks;
   private final Consumer<Row> pieceListener;
   private final @Nullable Caller caller;
 
   private record Caller(CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {}
 
-  Table(String name, RowTransport router) {
-    this(name, router, piece -> {}, null);
+  Table(String name, RowTransport router, Executor callbacks) {
+    this(name, router, callbacks, piece -> {}, null);
   }
 
   private Table(
-      String name, RowTransport router, Consumer<Row> pieceListener, @Nullable Caller caller) {
+      String name,
+      RowTransport router,
+      Executor callbacks,
+      Consumer<Row> pieceListener,
+      @Nullable Caller caller) {
+    this.callbacks = callbacks;
     this.caller = caller;
     this.pieceListener = pieceListener;
     this.name = name;
@@ -66,7 +76,7 @@ public final class Table {
 
   /** Like {@link #pinned}, for work that began by looking up this {@link TableInfo#id}. */
   public Table pinnedTo(long tableId) {
-    return new Table(name, router.pinned(tableId), pieceListener, caller);
+    return new Table(name, router.pinned(tableId), callbacks, pieceListener, caller);
   }
 
   /**
@@ -75,8 +85,7 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(
-        name, router, piece -> ReplyFuture.callBack(() -> listener.accept(piece)), caller);
+    return new Table(name, router, callbacks, listener, caller);
   }
 
   /**
@@ -94,11 +103,20 @@ public final class Table {
    */
   public Table abandoningWritesWhen(
       CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {
-    return new Table(name, router, pieceListener, new Caller(left, timeLeft));
+    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft));
+  }
+
+  /**
+   * The same table, for a caller that waits for its answers before it sends more, as the blocking
+   * methods do. Its requests do not linger for others to join them, and its futures complete on the
+   * network's threads. So their callbacks must never block, or they hold up the whole process.
+   */
+  public Table awaited() {
+    return new Table(name, router.awaited(), Runnable::run, pieceListener, caller);
   }
 
   public WriteResult write(RowChange change) {
-    return RefloatException.await(() -> writeAsync(change), true);
+    return RefloatException.await(() -> awaited().writeAsync(change), true);
   }
 
   public CompletableFuture<WriteResult> writeAsync(RowChange change) {
@@ -107,10 +125,9 @@ public final class Table {
 
   /** Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. */
   public List<WriteResult> writeAll(List<RowChange> changes) {
-    ReplyFuture.requireMayBlock();
     var results = new ArrayList<WriteResult>();
     var failures = new TreeMap<Integer, RefloatException>();
-    for (CompletableFuture<WriteResult> write : writeAllAsync(changes)) {
+    for (CompletableFuture<WriteResult> write : awaited().writeAllAsync(changes)) {
       try {
         results.add(RefloatException.await(() -> write, true));
       } catch (RefloatException e) {
@@ -184,15 +201,50 @@ public final class Table {
 
   /** The row as of the latest acknowledged write; empty if it has none of the cells asked for. */
   public Optional<Row> get(ByteString row, Cells cells) {
-    return RefloatException.await(() -> getAsync(row, cells), false);
+    return RefloatException.await(() -> awaited().getAsync(row, cells), false);
   }
 
   public CompletableFuture<Optional<Row>> getAsync(ByteString row, Cells cells) {
-    Get get =
-        Get.newBuilder().setRow(RowChange.checkedKey(row)).setSelection(cells.selection).build();
+    return sendGets(List.of(row), cells).get(0);
+  }
+
+  /**
+   * Reads many rows, in few calls to each server, and returns them in the order of {@code rows}.
+   * Each is read at an instant of its own. The batch is {@linkplain #pinned pinned}, and fails if
+   * any read does.
+   */
+  public List<Optional<Row>> getAll(List<ByteString> rows, Cells cells) {
+    rows.forEach(RowChange::checkedKey);
+    Table batch = awaited().pinned();
+    var found = new ArrayList<Optional<Row>>(rows.size());
+    // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
+    for (List<ByteString> part : Lists.partition(rows, GETS_AT_ONCE)) {
+      for (CompletableFuture<Optional<Row>> get : batch.sendGets(part, cells)) {
+        found.add(RefloatException.await(() -> get, false));
+      }
+    }
+    return found;
+  }
+
+  /** Like {@link #getAll}, but each read succeeds or fails alone. An invalid key sends none. */
+  public List<CompletableFuture<Optional<Row>>> getAllAsync(List<ByteString> rows, Cells cells) {
+    return pinned().sendGets(rows, cells);
+  }
+
+  private List<CompletableFuture<Optional<Row>>> sendGets(List<ByteString> rows, Cells cells) {
+    var gets = new ArrayList<Get>(rows.size());
+    for (ByteString row : rows) {
+      gets.add(
+          Get.newBuilder().setRow(RowChange.checkedKey(row)).setSelection(cells.selection).build());
+    }
     RowTransport.Scans pieces = router.scansWithOneTimeout(name);
-    return RefloatException.translating(
-        router.get(name, get).thenCompose(got -> whole(got.getRow(), cells, pieces)), false);
+    var results = new ArrayList<CompletableFuture<Optional<Row>>>(gets.size());
+    for (CompletableFuture<Got> answer : router.getAll(name, gets)) {
+      results.add(
+          RefloatException.translating(
+              answer.thenCompose(got -> whole(got.getRow(), cells, pieces)), false, callbacks));
+    }
+    return results;
   }
 
   /** A row that did not fit in one reply is read again by a scan, which can go on with it. */
@@ -204,7 +256,7 @@ public final class Table {
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
     return scanner(Scan.row(row.getKey()).select(cells))
-        .nextPageAsync(pieces)
+        .nextPageAsync(pieces, Runnable::run)
         .thenApply(rows -> rows.stream().findFirst());
   }
 
@@ -218,7 +270,7 @@ public final class Table {
 
   private Scanner scanner(Scan scan) {
     return new Scanner(
-        router, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
+        router, callbacks, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
   }
 
   private CompletableFuture<WriteResult> send(Change change) {
@@ -257,13 +309,14 @@ public final class Table {
             });
   }
 
-  private static CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
+  private CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
     return RefloatException.translating(
         answer.thenApply(
             outcome ->
                 !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
                     ? APPLIED
                     : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList())),
-        true);
+        true,
+        callbacks);
   }
 }

@@ -1,12 +1,15 @@
 package io.refloat.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 
 class CallbackTest {
@@ -14,7 +17,7 @@ class CallbackTest {
   private static final RowChange PUT = RowChange.of(ROW).put("f", "q", "v");
 
   @Test
-  void aBlockingCallInACallbackFailsAtOnceAndWritesNothing() {
+  void aCallbackMayWaitForOtherAnswers() {
     Simulation.run(
         1,
         simulation -> {
@@ -29,18 +32,38 @@ class CallbackTest {
                   () -> table.write(PUT),
                   () -> table.writeAll(List.of(PUT)),
                   () -> table.scan(Scan.all()).forEach(_ -> {}),
-                  () -> client.admin().cancel(1),
+                  () -> CompletableFuture.allOf(table.writeAsync(PUT)).join(),
                   () -> table.getAsync(ROW, Cells.NEWEST).thenApply(Optional::isEmpty).join());
 
           for (Runnable call : calls) {
-            assertThatThrownBy(() -> table.getAsync(ROW, Cells.NEWEST).thenRun(call).get())
-                .hasCauseInstanceOf(IllegalStateException.class)
-                .hasMessageContaining("a callback must not make a blocking call");
+            table.getAsync(ROW, Cells.NEWEST).thenRun(call).get();
           }
 
           var chained = table.getAsync(ROW, Cells.NEWEST).thenCompose(_ -> table.writeAsync(PUT));
           assertThat(chained.get().applied()).isTrue();
-          assertThat(server.changes()).hasSize(1);
+          assertThat(server.changes()).hasSize(4);
+        });
+  }
+
+  @Test
+  void aThousandCallbacksThatAllBlockAreAllRunningWithinATenthOfASecond() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var callbacks = new CallbackThreads(simulation.driver());
+          var allBegun = new CountDownLatch(1_000);
+          long start = simulation.driver().nanos();
+
+          for (int i = 0; i < 1_000; i++) {
+            callbacks.execute(
+                () -> {
+                  allBegun.countDown();
+                  Uninterruptibles.awaitUninterruptibly(allBegun);
+                });
+          }
+          allBegun.await();
+
+          assertThat(simulation.driver().since(start)).isLessThan(Duration.ofMillis(100));
         });
   }
 }

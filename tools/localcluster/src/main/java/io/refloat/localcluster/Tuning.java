@@ -11,6 +11,10 @@ import java.util.stream.Stream;
 public final class Tuning {
   public static final Tuning DEFAULTS = new Tuning(List.of(), List.of(), Map.of(), Map.of());
 
+  /** The optimising compiler, which deployed nodes have and a crowded local cluster's lack. */
+  public static final Tuning FOR_BENCHMARKS =
+      DEFAULTS.withJvmOptions(_ -> true, "-XX:TieredStopAtLevel=4");
+
   private final List<Rule> jvmOptions;
   private final List<Rule> arguments;
   private final Map<String, String> environment;

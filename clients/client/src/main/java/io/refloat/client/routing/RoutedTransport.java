@@ -9,6 +9,7 @@ import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,15 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
 
   @Override
   public CompletableFuture<Got> get(String table, Get get) {
-    return submit(new Request(RequestKind.GET, table, pin, get.getRow(), get))
-        .thenApply(Got.class::cast);
+    return getAll(table, List.of(get)).get(0);
+  }
+
+  @Override
+  public List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
+    var requests = new ArrayList<Request>(gets.size());
+    gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));
+    router.submit(table, requests);
+    return requests.stream().map(each -> each.result.thenApply(Got.class::cast)).toList();
   }
 
   @Override

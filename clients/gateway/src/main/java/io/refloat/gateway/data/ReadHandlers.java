@@ -44,6 +44,7 @@ public final class ReadHandlers {
     Table table =
         client
             .table(names.table(request.getTableName(), request.getAppProfileId()))
+            .awaited()
             .pinned()
             .abandoningWritesWhen(call.end());
     switch (request.getRequestStatsView()) {

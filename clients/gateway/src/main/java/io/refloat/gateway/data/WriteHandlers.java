@@ -146,6 +146,7 @@ public final class WriteHandlers {
   private Table table(String resource, String appProfile, GatewayCall call) {
     return client
         .table(names.table(resource, appProfile))
+        .awaited()
         .pinned()
         .abandoningWritesWhen(call.end(), call::timeLeft);
   }

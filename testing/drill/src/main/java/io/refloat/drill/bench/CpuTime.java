@@ -1,22 +1,30 @@
 package io.refloat.drill.bench;
 
 import io.refloat.localcluster.LocalCluster;
-import io.refloat.localcluster.OsProcess;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Processor time, of this process and of a cluster's nodes: so far, or between two readings. */
-record CpuTime(Duration client, Duration nodes) {
-  static CpuTime of(LocalCluster cluster) {
+public record CpuTime(Duration client, Map<Role, Duration> byRole) {
+  public static CpuTime of(LocalCluster cluster) {
+    var byRole = new EnumMap<Role, Duration>(Role.class);
+    for (Node node : cluster.layout().nodes()) {
+      cluster
+          .process(node)
+          .ifPresent(it -> byRole.merge(node.role(), it.cpuTime(), Duration::plus));
+    }
     return new CpuTime(
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO),
-        cluster.layout().nodes().stream()
-            .flatMap(node -> cluster.process(node).stream())
-            .map(OsProcess::cpuTime)
-            .reduce(Duration.ZERO, Duration::plus));
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO), byRole);
   }
 
-  CpuTime minus(CpuTime earlier) {
-    return new CpuTime(client.minus(earlier.client), nodes.minus(earlier.nodes));
+  public CpuTime minus(CpuTime earlier) {
+    var spent = new TreeMap<>(byRole);
+    spent.replaceAll((role, time) -> time.minus(earlier.byRole.getOrDefault(role, Duration.ZERO)));
+    return new CpuTime(client.minus(earlier.client), spent);
   }
 
   long clientMicrosFor(long calls) {
@@ -24,6 +32,7 @@ record CpuTime(Duration client, Duration nodes) {
   }
 
   long nodesMicrosFor(long calls) {
+    Duration nodes = byRole.values().stream().reduce(Duration.ZERO, Duration::plus);
     return nodes.dividedBy(Math.max(calls, 1)).toNanos() / 1_000;
   }
 }

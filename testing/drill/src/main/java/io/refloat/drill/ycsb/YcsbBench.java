@@ -7,9 +7,11 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.bench.CpuTime;
 import io.refloat.environment.AddOns;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Jvm;
+import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.Address;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,9 +42,23 @@ public final class YcsbBench implements Drill {
 
   private static final int SLOWEST_LOAD_PER_S = 100;
 
+  private static final Map<String, String> WARMING_MIX =
+      Map.of(
+          "readproportion",
+          "0.45",
+          "updateproportion",
+          "0.45",
+          "scanproportion",
+          "0.1",
+          "maxscanlength",
+          "20",
+          "operationcount",
+          Integer.toString(Integer.MAX_VALUE));
+
   /**
    * What to run.
    *
+   * @param warmUp for how long reads, updates and scans run before the first workload
    * @param coordinators of a cluster that is not a local one
    */
   public record Plan(
@@ -49,6 +66,7 @@ public final class YcsbBench implements Drill {
       long records,
       int threads,
       Duration each,
+      Duration warmUp,
       Optional<List<Address>> coordinators,
       Path scratch) {
     public Plan {
@@ -59,10 +77,21 @@ public final class YcsbBench implements Drill {
   }
 
   record Figures(
-      long records, int threads, int shards, long verifiedReads, List<YcsbReport.Calls> calls) {}
+      long records,
+      int threads,
+      int shards,
+      long verifiedReads,
+      List<YcsbReport.Calls> calls,
+      List<Cost> processorTime) {}
+
+  /** What one operation of a workload costs in all nodes of a role, or in YCSB and its client. */
+  record Cost(String workload, String role, double microsPerOperation) {}
 
   private final Plan plan;
   private final List<YcsbReport.Calls> calls = new ArrayList<>();
+  private final List<Cost> costs = new ArrayList<>();
+  private Optional<LocalCluster> local = Optional.empty();
+  private Duration lastClientTime = Duration.ZERO;
   private long writes;
   private long verifiedReads;
 
@@ -73,10 +102,11 @@ public final class YcsbBench implements Drill {
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
     List<Path> jars = AddOns.jars("ycsb");
+    if (plan.coordinators().isEmpty()) {
+      local = Optional.of(run.startCluster(run.shapeOr(() -> CLUSTER), Tuning.FOR_BENCHMARKS));
+    }
     List<Address> coordinators =
-        plan.coordinators().isPresent()
-            ? plan.coordinators().get()
-            : run.startCluster(run.shapeOr(() -> CLUSTER), Tuning.DEFAULTS).layout().coordinators();
+        plan.coordinators().orElseGet(() -> local.orElseThrow().layout().coordinators());
     String table = "ycsb-" + run.seed();
     try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
       int shards = SHARDS_PER_SERVER * Math.max(client.admin().status().getServersCount(), 1);
@@ -89,7 +119,7 @@ public final class YcsbBench implements Drill {
         client.admin().run(OperationRequest.dropTable(table));
       }
       return new Findings(
-          writes, new Figures(plan.records(), plan.threads(), shards, verifiedReads, calls));
+          writes, new Figures(plan.records(), plan.threads(), shards, verifiedReads, calls, costs));
     }
   }
 
@@ -97,9 +127,16 @@ public final class YcsbBench implements Drill {
       throws IOException, InterruptedException {
     run.step("loading %,d records".formatted(plan.records()));
     Duration loadLimit = Duration.ofSeconds(plan.records() / SLOWEST_LOAD_PER_S);
-    long loaded = note(run, "load", ycsb(jars, "-load", common, loadLimit)).inserts();
+    long loaded = measure(run, "load", () -> ycsb(jars, "-load", common, loadLimit)).inserts();
     if (loaded != plan.records()) {
       throw new IllegalStateException("YCSB loaded only " + loaded + " records");
+    }
+    if (plan.warmUp().toSeconds() > 0) {
+      run.step("warming up");
+      var properties = new HashMap<>(common);
+      properties.putAll(WARMING_MIX);
+      properties.put("maxexecutiontime", Long.toString(plan.warmUp().toSeconds()));
+      check(run, "warm-up", ycsb(jars, "-t", properties, plan.warmUp()));
     }
     for (CoreWorkload workload : plan.workloads().stream().sorted().toList()) {
       run.step("running workload " + workload);
@@ -110,7 +147,8 @@ public final class YcsbBench implements Drill {
       properties.put("operationcount", Long.toString(mostOperations(workload)));
       // E follows D's inserts. Its own go on from them, where YCSB's guide would load afresh.
       properties.put("recordcount", Long.toString(loaded));
-      loaded += note(run, workload.name(), ycsb(jars, "-t", properties, plan.each())).inserts();
+      loaded +=
+          measure(run, workload.name(), () -> ycsb(jars, "-t", properties, plan.each())).inserts();
     }
   }
 
@@ -120,12 +158,34 @@ public final class YcsbBench implements Drill {
         workload == CoreWorkload.E ? 5 * plan.records() : Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
-  private YcsbReport note(DrillRun run, String workload, YcsbReport report) {
-    report.problems().forEach(problem -> run.violations().add(workload + ": " + problem));
+  private interface Phase {
+    YcsbReport run() throws IOException, InterruptedException;
+  }
+
+  private YcsbReport measure(DrillRun run, String workload, Phase phase)
+      throws IOException, InterruptedException {
+    Optional<CpuTime> before = local.map(CpuTime::of);
+    YcsbReport report = phase.run();
+    BiConsumer<String, Duration> cost =
+        (role, time) ->
+            costs.add(
+                new Cost(workload, role, time.toNanos() / 1e3 / Math.max(report.operations(), 1)));
+    cost.accept("client", lastClientTime);
+    before.ifPresent(
+        it ->
+            CpuTime.of(local.orElseThrow())
+                .minus(it)
+                .byRole()
+                .forEach((role, time) -> cost.accept(role.toString(), time)));
+    check(run, workload, report);
     calls.addAll(report.calls(workload));
+    return report;
+  }
+
+  private void check(DrillRun run, String workload, YcsbReport report) {
+    report.problems().forEach(problem -> run.violations().add(workload + ": " + problem));
     writes += report.writes();
     verifiedReads += report.verifiedReads();
-    return report;
   }
 
   private Map<String, String> commonProperties(List<Address> coordinators, String table) {
@@ -162,8 +222,7 @@ public final class YcsbBench implements Drill {
             .redirectOutput(output.toFile())
             .start();
     try {
-      if (!ycsb.waitFor(limit.plus(LONGEST_OVERRUN).toSeconds(), TimeUnit.SECONDS)
-          || ycsb.exitValue() != 0) {
+      if (!awaitEnd(ycsb, limit.plus(LONGEST_OVERRUN)) || ycsb.exitValue() != 0) {
         throw new IllegalStateException("YCSB failed or hung; see " + output);
       }
       var report = new YcsbReport(Files.readAllLines(output));
@@ -175,6 +234,16 @@ public final class YcsbBench implements Drill {
       ycsb.destroyForcibly();
       Files.delete(options);
     }
+  }
+
+  /** The processor time of a process can be read only while it lives. */
+  private boolean awaitEnd(Process ycsb, Duration limit) throws InterruptedException {
+    long start = System.nanoTime();
+    while (!ycsb.waitFor(50, TimeUnit.MILLISECONDS)
+        && System.nanoTime() - start < limit.toNanos()) {
+      lastClientTime = ycsb.info().totalCpuDuration().orElse(lastClientTime);
+    }
+    return !ycsb.isAlive();
   }
 
   /** Keys are "user" and a hash of up to 19 digits, nearly all of which begin with 1000 to 9223. */

@@ -53,6 +53,10 @@ final class YcsbReport {
         .toList();
   }
 
+  long operations() {
+    return count("OVERALL Throughput(ops/sec)") * count("OVERALL RunTime(ms)") / 1_000;
+  }
+
   long inserts() {
     return count("INSERT Return=OK");
   }

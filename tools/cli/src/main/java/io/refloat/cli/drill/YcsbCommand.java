@@ -6,6 +6,7 @@ import io.refloat.drill.ycsb.YcsbBench;
 import io.refloat.localcluster.StorageKind;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +42,20 @@ final class YcsbCommand extends DrillSubcommand {
   @Option(names = "--each", paramLabel = "TIME", description = "For each workload. Default: 20s.")
   private Duration each = Duration.ofSeconds(20);
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Of mixed calls before the first workload. Default: as long as --each.")
+  private Optional<Duration> warmUp = Optional.empty();
+
   @Mixin private final StorageChoice storage = new StorageChoice();
 
   @Override
   protected Drill drill() {
     Set<CoreWorkload> workloads = only.isEmpty() ? EnumSet.allOf(CoreWorkload.class) : only;
     return new YcsbBench(
-        new YcsbBench.Plan(workloads, records, threads, each, givenAddresses(), scratch()));
+        new YcsbBench.Plan(
+            workloads, records, threads, each, warmUp.orElse(each), givenAddresses(), scratch()));
   }
 
   @Override

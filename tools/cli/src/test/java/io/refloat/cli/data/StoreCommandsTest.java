@@ -19,7 +19,6 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import java.io.ByteArrayInputStream;
@@ -327,9 +326,8 @@ class StoreCommandsTest {
     assertThat(drill.err()).contains("not to cluster 5").doesNotContain("Seed");
   }
 
-  /** It takes real sockets, whose event loop the callback holds up. */
+  /** It takes real sockets, whose event loop the callback must not hold up. */
   @Test
-  @KnownBug(id = "U9", failsWith = "TimeoutException")
   void aCallbackThatWaitsForAllOfItsReadsGetsThem() {
     succeed("table create awaited --family m");
     try (var client = RefloatClient.connect(LocalCluster.open(folder).address().toString())) {

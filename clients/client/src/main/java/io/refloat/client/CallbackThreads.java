@@ -1,0 +1,119 @@
+package io.refloat.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes the futures that the application was given, so that no callback holds up a network
+ * thread. One thread does that, and wakes once for a burst of answers. Others join it for as long
+ * as it is blocked or behind. See journal/bug-blocking-call-in-a-callback.md.
+ */
+final class CallbackThreads implements Executor {
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(5);
+
+  /** Java 17 has no cheap threads, so one is kept between bursts. */
+  private static final Duration KEPT_IDLE = Duration.ofSeconds(1);
+
+  private record Task(Runnable work, long queuedNanos) {}
+
+  private final Environment environment;
+  private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+  private final Signal news;
+  private final AtomicBoolean hasThread = new AtomicBoolean();
+  private final AtomicBoolean watched = new AtomicBoolean();
+  private final AtomicLong finished = new AtomicLong();
+  private volatile @Nullable Thread closer;
+
+  CallbackThreads(Environment environment) {
+    this.environment = environment;
+    news = new Signal(environment);
+  }
+
+  /** The work must not throw, and completing a future never does. */
+  @Override
+  public void execute(Runnable work) {
+    if (Thread.currentThread().equals(closer)) {
+      work.run();
+      return;
+    }
+    tasks.add(new Task(work, environment.nanos()));
+    news.raise();
+    if (hasThread.compareAndSet(false, true)) {
+      environment.start("refloat-callbacks", this::runUntilIdle);
+    }
+    watch(1);
+  }
+
+  /**
+   * What {@code closing} completes is complete when this returns, since the process may then end.
+   */
+  void completeHere(Runnable closing) {
+    closer = Thread.currentThread();
+    try {
+      closing.run();
+    } finally {
+      closer = null;
+    }
+    for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.work.run();
+    }
+  }
+
+  private void runUntilIdle() {
+    do {
+      while (!tasks.isEmpty()) {
+        runAll();
+        awaitNews();
+      }
+      hasThread.set(false);
+    } while (!tasks.isEmpty() && hasThread.compareAndSet(false, true));
+  }
+
+  private void awaitNews() {
+    long idleSince = environment.nanos();
+    try {
+      while (tasks.isEmpty() && environment.since(idleSince).compareTo(KEPT_IDLE) < 0) {
+        news.await(KEPT_IDLE);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runAll() {
+    for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+      // One callback's interrupt must not fail the next one's calls.
+      Thread.interrupted();
+      task.work.run();
+      finished.incrementAndGet();
+    }
+  }
+
+  /** While no callback ends, each may be waiting for one that is queued, so the help doubles. */
+  private void watch(int helpers) {
+    if (tasks.isEmpty() || !watched.compareAndSet(false, true)) {
+      return;
+    }
+    long finishedBefore = finished.get();
+    environment.after(
+        LONGEST_WAIT,
+        () -> {
+          Task oldest = tasks.peek();
+          boolean late =
+              oldest != null && environment.since(oldest.queuedNanos).compareTo(LONGEST_WAIT) >= 0;
+          int started = late ? (int) tasks.stream().limit(helpers).count() : 0;
+          for (int i = 0; i < started; i++) {
+            environment.start("refloat-callbacks", this::runAll);
+          }
+          watched.set(false);
+          watch(started > 0 && finished.get() == finishedBefore ? 2 * started : 1);
+        });
+  }
+}
