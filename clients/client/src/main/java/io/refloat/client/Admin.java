@@ -8,6 +8,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
+import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.CheckReply;
@@ -21,11 +22,14 @@ import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListShardSizesReply;
 import io.refloat.protocol.admin.ListShardSizesRequest;
+import io.refloat.protocol.admin.ListSnapshotsReply;
+import io.refloat.protocol.admin.ListSnapshotsRequest;
 import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardSize;
+import io.refloat.protocol.admin.SnapshotSummary;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
@@ -37,6 +41,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -200,6 +205,30 @@ public final class Admin {
             () ->
                 new RefloatException(
                     Code.NOT_FOUND, Effect.NONE, "there is no table '" + name + "'"));
+  }
+
+  /** All snapshots in order of name, with those by which operations can be undone. */
+  public List<SnapshotSummary> snapshots() {
+    var all = new ArrayList<SnapshotSummary>();
+    var request = ListSnapshotsRequest.newBuilder();
+    do {
+      ListSnapshotsReply page = ask(AdminGrpc.getListSnapshotsMethod(), request.build());
+      all.addAll(page.getSnapshotsList());
+      request.setFromName(page.getNextName());
+    } while (!request.getFromName().isEmpty());
+    return all;
+  }
+
+  public Optional<SnapshotSummary> snapshot(String name) {
+    var request = ListSnapshotsRequest.newBuilder().setFromName(name).setLimit(1).build();
+    return ask(AdminGrpc.getListSnapshotsMethod(), request).getSnapshotsList().stream()
+        .filter(it -> it.getName().equals(name))
+        .findAny();
+  }
+
+  /** The snapshot to restore in order to take an operation back, if one is kept. */
+  public Optional<SnapshotSummary> undoOf(long operation) {
+    return snapshot(UndoNames.of(operation));
   }
 
   /** A table's shards, in order of key. */

@@ -5,7 +5,9 @@ import io.refloat.protocol.admin.AbandonLost;
 import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.CompactTable;
+import io.refloat.protocol.admin.CreateSnapshot;
 import io.refloat.protocol.admin.CreateTable;
+import io.refloat.protocol.admin.DeleteSnapshot;
 import io.refloat.protocol.admin.DrainServer;
 import io.refloat.protocol.admin.DropTable;
 import io.refloat.protocol.admin.FinalizeUpgrade;
@@ -13,14 +15,18 @@ import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.HoldTable;
 import io.refloat.protocol.admin.MergeShards;
 import io.refloat.protocol.admin.MoveShard;
+import io.refloat.protocol.admin.SnapshotSource;
 import io.refloat.protocol.admin.SplitShard;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.SwitchAutomation;
 import io.refloat.protocol.admin.UndrainServer;
+import io.refloat.protocol.admin.UndropTable;
 import io.refloat.protocol.table.Granularity;
+import io.refloat.protocol.table.KeyRange;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** An operation to give to {@link Admin}. A shard is named by any key in it. Immutable. */
@@ -91,8 +97,101 @@ public final class OperationRequest {
         message.toBuilder().setAlterTable(message.getAlterTable().toBuilder().setKeepsCells(true)));
   }
 
+  /**
+   * Drops a table. {@link #undropTable} brings it back for a day, unless it is {@link #purging}.
+   */
   public static OperationRequest dropTable(String table) {
     return new OperationRequest(on(table).setDropTable(DropTable.getDefaultInstance()));
+  }
+
+  /** Brings back the table of that name which was dropped last, with every acknowledged write. */
+  public static OperationRequest undropTable(String table) {
+    return new OperationRequest(on(table).setUndropTable(UndropTable.getDefaultInstance()));
+  }
+
+  /** Deletes all of a table's rows, and keeps its families and shards. */
+  public static OperationRequest truncateTable(String table) {
+    return deleteRange(table, ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  /**
+   * Deletes the rows from {@code start} up to but not including {@code end}, without reading them.
+   * An empty end is unbounded. The shards that hold them pause as for a split.
+   */
+  public static OperationRequest deleteRange(String table, ByteString start, ByteString end) {
+    return new OperationRequest(
+        on(table).setDeleteRows(KeyRange.newBuilder().setStart(start).setEnd(end)));
+  }
+
+  /** As {@link #deleteRange}, for the rows whose keys begin with {@code prefix}. */
+  public static OperationRequest deletePrefix(String table, ByteString prefix) {
+    if (prefix.isEmpty()) {
+      throw RefloatException.invalid(
+          "the prefix is empty; to delete every row, truncate the table");
+    }
+    return deleteRange(table, prefix, Scan.afterPrefix(prefix));
+  }
+
+  /**
+   * The same drop, truncate, range delete, alteration or restore, but with no snapshot by which to
+   * undo it, so that the space is freed at once.
+   */
+  public OperationRequest purging() {
+    return new OperationRequest(message.toBuilder().setPurge(true));
+  }
+
+  /**
+   * Takes a snapshot while the table serves, and copies nothing. It has whole rows, and every write
+   * that was acknowledged before it began.
+   */
+  public static OperationRequest createSnapshot(String table, String snapshot) {
+    return new OperationRequest(
+        on(table).setCreateSnapshot(CreateSnapshot.newBuilder().setName(snapshot)));
+  }
+
+  public static OperationRequest deleteSnapshot(String snapshot) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder()
+            .setDeleteSnapshot(DeleteSnapshot.newBuilder().setName(snapshot)));
+  }
+
+  /** Makes a new table with a snapshot's families, shards and rows, and copies nothing. */
+  public static OperationRequest cloneTable(String snapshot, String table) {
+    return new OperationRequest(
+        on(table).setCloneTable(SnapshotSource.newBuilder().setName(snapshot)));
+  }
+
+  /** Puts a snapshot in the place of the table, or of the range of rows, that it was taken of. */
+  public static OperationRequest restoreSnapshot(String snapshot) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder()
+            .setRestoreSnapshot(SnapshotSource.newBuilder().setName(snapshot)));
+  }
+
+  /**
+   * The same clone or restore, but each family with a shorter limit on age gets this one, as of the
+   * snapshot. So cells that have grown too old since are kept. Zero is for ever.
+   */
+  public OperationRequest withMaxAge(Duration age) {
+    long micros = Family.named("any").withMaxAge(age).toMessage().getMaxAgeMicros();
+    return withSource(source -> source.setMaxAgeMicros(micros));
+  }
+
+  /**
+   * The same clone or restore, even if the snapshot has lost files. It gets what is left of them.
+   */
+  public OperationRequest acceptingDamage() {
+    return withSource(source -> source.setAcceptsDamage(true));
+  }
+
+  private OperationRequest withSource(Consumer<SnapshotSource.Builder> change) {
+    if (!message.hasCloneTable() && !message.hasRestoreSnapshot()) {
+      throw RefloatException.invalid("only a clone or a restore has that option");
+    }
+    SubmitRequest.Builder next = message.toBuilder();
+    change.accept(
+        next.hasCloneTable() ? next.getCloneTableBuilder() : next.getRestoreSnapshotBuilder());
+    return new OperationRequest(next);
   }
 
   /** Makes {@code key} the first of a new shard. */

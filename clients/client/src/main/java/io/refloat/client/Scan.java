@@ -36,6 +36,15 @@ public record Scan(
   }
 
   public static Scan prefix(ByteString prefix) {
+    return range(prefix, afterPrefix(prefix));
+  }
+
+  public static Scan prefix(String prefix) {
+    return prefix(Utf8Text.bytesOf(prefix));
+  }
+
+  /** The first key after all that begin with {@code prefix}; empty if there is none. */
+  static ByteString afterPrefix(ByteString prefix) {
     byte[] end = prefix.toByteArray();
     int length = end.length;
     while (length > 0 && end[length - 1] == (byte) 0xff) {
@@ -44,11 +53,7 @@ public record Scan(
     if (length > 0) {
       end[length - 1]++;
     }
-    return range(prefix, ByteString.copyFrom(Arrays.copyOf(end, length)));
-  }
-
-  public static Scan prefix(String prefix) {
-    return prefix(Utf8Text.bytesOf(prefix));
+    return ByteString.copyFrom(Arrays.copyOf(end, length));
   }
 
   public Scan select(Cells cells) {

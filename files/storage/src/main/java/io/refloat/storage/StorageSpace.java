@@ -24,6 +24,11 @@ public record StorageSpace(Level level, long unflushedBytes, String detail) {
     EXHAUSTED
   }
 
+  /** Whether so little is left that servers keep their logs short. */
+  public boolean isShort() {
+    return unflushedBytes != AMPLE.unflushedBytes;
+  }
+
   /** Whether new data should be refused. */
   public boolean isFull() {
     return level != Level.AVAILABLE;

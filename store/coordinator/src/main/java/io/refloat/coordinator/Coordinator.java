@@ -207,6 +207,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
+    add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
     add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));

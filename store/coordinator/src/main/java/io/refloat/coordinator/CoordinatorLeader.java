@@ -20,6 +20,7 @@ import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.detection.LivenessMonitor;
 import io.refloat.coordinator.gc.GarbageCollector;
+import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
 import io.refloat.coordinator.placement.ReportedLoads;
@@ -57,6 +58,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final LivenessMonitor vigil;
   private final AssignmentDriver assignments;
   private final Balancer balancer;
+  private final UndoExpiry undoExpiry;
   private final WalFencer deadLogs;
   private final ClusterMetrics metrics;
   private final OperationLog operationLog;
@@ -82,6 +84,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     announcer = new VersionAnnouncer(term, versions, settings.firstVersion());
     this.term = term;
     this.onEnd = onEnd;
+    undoExpiry = new UndoExpiry(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     outages = new OutageRecorder(detector, term.timeouts());
     roster = new CoordinatorRoster(coordinators);
@@ -126,6 +129,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     react(transaction, List.of());
     tick(transaction);
     new GarbageCollector(term).collect(transaction);
+    undoExpiry.run(transaction);
     new UnreferencedFileScan(term).schedule(transaction);
   }
 
@@ -147,6 +151,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     changedServers.clear();
     for (ClusterChange change : changes) {
       balancer.changed(state, change);
+      if (change instanceof ClusterChange.SnapshotBegun) {
+        undoExpiry.giveWayIfFull(transaction);
+      }
       if (change instanceof ClusterChange.RecoveryEnded(var server, _)) {
         state.servers().recoveries().stream()
             .filter(recovery -> recovery.incarnation().equals(server))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.gc.UnreferencedFiles;
+import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.recovery.RecoverServer;
@@ -22,6 +23,7 @@ import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
+import io.refloat.coordinator.world.World;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.clock.ProcessClocks;
@@ -63,6 +65,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   }
 
   final List<StandIn> servers = new ArrayList<>();
+  List<RowKey> rowsOfSnapshot = List.of();
   private final InstantWorld outside = new InstantWorld();
   private final SharedStorage storage = new WorldStorage(outside.world, new MemoryStorage(outside));
   private final Refusable operation;
@@ -72,6 +75,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   private @Nullable Engine<ClusterState, ClusterChange, Effect> engine;
   private IncarnationId doomed = IncarnationId.NONE;
   private boolean onTrial;
+  private List<Refusable> preliminaries = List.of();
 
   ClusterScenario(
       Refusable operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
@@ -85,6 +89,24 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   ClusterScenario losingS3() {
     doomed = new IncarnationId(3);
     return this;
+  }
+
+  /** Has the snapshot "s" taken of "t", with some writes. The trial makes more. */
+  ClusterScenario withSnapshot() {
+    preliminaries = List.of(new CreateSnapshot("t", "s"));
+    outside.world.stalling =
+        command -> {
+          if (command.hasFlush() && outside.world.acknowledgedWrites() == 0) {
+            write();
+            rowsOfSnapshot = outside.world.acknowledgedRows();
+          }
+          return false;
+        };
+    return this;
+  }
+
+  World world() {
+    return outside.world;
   }
 
   ClusterScenario fencingAtOnce() {
@@ -137,12 +159,13 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
       outside.serve(address, servers.getLast());
     }
     transaction.submit(new CreateTable("t", FAMILIES, List.of(key("g"), key("p"))));
+    preliminaries.forEach(transaction::submit);
   }
 
   @Override
   public Procedure<ClusterState, ClusterChange, Effect> procedure(ClusterState state) {
     checkRolledBack(state);
-    IntStream.range(0, 4).forEach(_ -> servers.forEach(StandIn::write));
+    write();
     onTrial = true;
     requireNonNull(engine).post(this::killTheDoomed);
     return operation;
@@ -175,6 +198,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     checkSound(state);
     assertThat(state.tables()).extracting(TableState::name).containsExactly("t");
     assertThat(state.directives().drains()).isEmpty();
+    assertThat(state.snapshots().all()).hasSameSizeAs(preliminaries);
     assertThat(state.version().active()).isEqualTo(ClusterVersion.NEWEST);
     assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
     Map<String, String> layout = layout(state, "t");
@@ -186,6 +210,10 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
                 assertThat(layout).containsEntry(start, server);
               }
             });
+  }
+
+  private void write() {
+    IntStream.range(0, 4).forEach(_ -> servers.forEach(StandIn::write));
   }
 
   private void checkSound(ClusterState state) {

@@ -31,7 +31,7 @@ class GarbageTest {
           cluster.complete(Ask.merge("t", "b"));
           cluster.servers.get(0).node.kill();
           cluster.awaitRecovered(1);
-          cluster.complete(Ask.drop("t"));
+          cluster.complete(Ask.drop("t").setPurge(true));
           cluster.await("only two logs are left", () -> cluster.world.paths().size() == 2);
           assertThat(cluster.world.paths()).allMatch(path -> path.startsWith("logs/"));
         });

@@ -71,7 +71,7 @@ class ManifestTest {
 
           assertThat(reporter.report(2)).isFalse();
 
-          reporter.cluster().complete(Ask.drop("t"));
+          reporter.cluster().complete(Ask.drop("t").setPurge(true));
           assertThat(reporter.filesAfter(A_COLLECTION)).doesNotContain(1L);
           assertThat(reporter.filesAfter(A_SWEEP)).isEmpty();
         });

@@ -18,6 +18,9 @@ public interface Step<S, C, E> {
   /** The wall clock, for display. */
   long wallMicros();
 
+  /** As {@link View#clock}. */
+  Duration clock();
+
   /** Changes the state. */
   Step<S, C, E> change(C change);
 

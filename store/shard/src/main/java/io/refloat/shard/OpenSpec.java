@@ -18,6 +18,8 @@ import java.util.Optional;
  * @param filesLostThroughEpoch flushed edits of this epoch and earlier ones may be in no file,
  *     since an operator has given up some; 0 if none
  * @param givenUp further files, which are lost. What is left of them is copied into new ones
+ * @param cleared further files, whose rows have been deleted. Only their write histories count, and
+ *     the first flush takes those over
  * @param inPlaceOfSpills set if storage is too full for spills. Those edits then stay in the log
  */
 public record OpenSpec(
@@ -28,6 +30,7 @@ public record OpenSpec(
     long replayMemoryBytes,
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
+    List<FileRef> cleared,
     Optional<WalBackedFiles> inPlaceOfSpills) {
   /** Of a shard that has lost nothing. */
   public OpenSpec(
@@ -36,6 +39,15 @@ public record OpenSpec(
       List<FileRef> files,
       List<ReplaySource> inheritances,
       long replayMemoryBytes) {
-    this(epoch, range, files, inheritances, replayMemoryBytes, 0, List.of(), Optional.empty());
+    this(
+        epoch,
+        range,
+        files,
+        inheritances,
+        replayMemoryBytes,
+        0,
+        List.of(),
+        List.of(),
+        Optional.empty());
   }
 }

@@ -75,7 +75,7 @@ public final class Shard {
     writes = new WritePath(host, opening, contents, inFlight, history);
     horizons = writes.horizons();
     runs = new RunMaker(context, opening, contents, files);
-    upkeep = new ShardMaintenance(host, contents, writes, files, !opening.inheritances().isEmpty());
+    upkeep = new ShardMaintenance(host, contents, writes, files, opening);
     upkeep.replaced(opening.givenUp(), salvaged);
   }
 

@@ -46,7 +46,7 @@ final class ShardLoader {
     List<SortedFile> recorded =
         ReadView.plus(
             Prefetcher.of(context.environment(), opening.files(), this::open).all(), salvaged);
-    dedup.restore(recorded);
+    dedup.restore(ReadView.plus(recorded, opening.cleared().stream().map(this::open).toList()));
     List<SortedFile> runs = openRuns(dedup);
     var ofLostRuns = new ArrayList<SortedFile>();
     inheritances.forEach(it -> ofLostRuns.addAll(salvage.ofRuns(it, rangeOf(it), dedup)));

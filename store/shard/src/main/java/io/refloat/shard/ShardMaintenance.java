@@ -36,6 +36,10 @@ final class ShardMaintenance {
   private final WritePath writes;
   private final FileMaker files;
   private final CompactionPolicy policy;
+
+  /** If so, the first flush writes a file for the write history, even if it has no cell for it. */
+  private final boolean hasClearedFiles;
+
   private final Lock flushing = new ReentrantLock();
   private final Lock compacting = new ReentrantLock();
 
@@ -54,13 +58,14 @@ final class ShardMaintenance {
   private @Nullable RecoveredEdits partlySpilled;
 
   ShardMaintenance(
-      ShardHost host, ReadPath contents, WritePath writes, FileMaker files, boolean inherits) {
+      ShardHost host, ReadPath contents, WritePath writes, FileMaker files, OpenSpec opening) {
     this.host = host;
     this.contents = contents;
     this.writes = writes;
     this.files = files;
     this.policy = new CompactionPolicy(files.blockBytes());
-    this.flushed = new Flushed(0, !inherits);
+    hasClearedFiles = !opening.cleared().isEmpty();
+    this.flushed = new Flushed(0, opening.inheritances().isEmpty() && !hasClearedFiles);
   }
 
   /**
@@ -76,7 +81,9 @@ final class ShardMaintenance {
   void flush(BooleanSupplier cancelled) throws InterruptedException {
     flushing.lockInterruptibly();
     try {
-      if (flushed.through() < writes.lastCounter() || !contents.current().inherited().isEmpty()) {
+      if (flushed.through() < writes.lastCounter()
+          || !contents.current().inherited().isEmpty()
+          || (hasClearedFiles && !flushed.inheritance())) {
         flush(writes.takeForFlush().awaitDurable(), cancelled);
       } else if (!flushed.inheritance()) {
         flushed = new Flushed(flushed.through(), true);

@@ -26,6 +26,7 @@ import io.refloat.cli.operations.DrainCommand;
 import io.refloat.cli.operations.LostCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
+import io.refloat.cli.operations.SnapshotCommand;
 import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.operations.UpgradeCommand;
 import io.refloat.cli.run.RunCommand;
@@ -49,6 +50,7 @@ public final class Main {
           CheckCommand.class,
           LostCommand.class,
           TableCommand.class,
+          SnapshotCommand.class,
           PutCommand.class,
           GetCommand.class,
           DeleteCommand.class,

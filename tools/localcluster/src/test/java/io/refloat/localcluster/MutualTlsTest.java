@@ -277,6 +277,7 @@ class MutualTlsTest {
           "GetUpgradeStatus",
           "Status",
           "ListTables",
+          "ListSnapshots",
           "GetOperation",
           "ListOperations" ->
           MONITOR;

@@ -30,6 +30,8 @@ import io.refloat.protocol.admin.ListOperationsReply;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListShardSizesReply;
 import io.refloat.protocol.admin.ListShardSizesRequest;
+import io.refloat.protocol.admin.ListSnapshotsReply;
+import io.refloat.protocol.admin.ListSnapshotsRequest;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
@@ -133,8 +135,10 @@ public final class AdminService {
                         return new Submission(earlier.get(), Optional.empty());
                       }
                       requireRoom(transaction.liveBytes(), mostLiveBytes);
-                      Optional<Refusal> refusal = operation.refusal(transaction.state());
-                      ProcedureId id = transaction.submit(operation, token, deadline);
+                      Refusable storable =
+                          operation.storableAt(transaction.state().version().active());
+                      Optional<Refusal> refusal = storable.refusal(transaction.state());
+                      ProcedureId id = transaction.submit(storable, token, deadline);
                       transaction.attribute(id, submitter);
                       refusal.ifPresent(it -> transaction.cancel(id, it.message()));
                       return new Submission(id, refusal);
@@ -218,6 +222,12 @@ public final class AdminService {
 
   public CompletableFuture<ListTablesReply> listTables() {
     return listings.make(view -> StatusViews.tables(view.state(), detector));
+  }
+
+  public CompletableFuture<ListSnapshotsReply> listSnapshots(ListSnapshotsRequest request) {
+    int limit = request.getLimit() <= 0 ? USUAL_PAGE : Math.min(request.getLimit(), USUAL_PAGE);
+    return listings.make(
+        view -> SnapshotViews.page(view, request.getFromName(), limit, PAGE_BYTES));
   }
 
   public CompletableFuture<ListShardSizesReply> listShardSizes(ListShardSizesRequest request) {

@@ -4,6 +4,7 @@ import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.LostFile;
@@ -33,6 +34,9 @@ final class LossReport {
     var index = new LossIndex(findings.losses());
     for (ShardState shard : findings.image().shardsByKey()) {
       index.hitsOn(shard).forEach(hit -> report.add(hit, tables.getOrDefault(shard.table(), "")));
+    }
+    for (Snapshot snapshot : findings.image().snapshots()) {
+      index.hitsOn(snapshot).forEach(hit -> report.add(hit, "snapshot " + snapshot.name()));
     }
     var reply = ListLossesReply.newBuilder().setTotal(findings.losses().size());
     report.files.values().forEach(reply::addFirst);

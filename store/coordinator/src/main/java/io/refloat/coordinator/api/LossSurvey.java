@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
@@ -107,6 +108,12 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
         .filter(log -> log.tail().isEmpty())
         .forEach(log -> needed.remove(log.path()));
     needed.removeAll(givenUpRuns(image));
+    // A damaged snapshot goes on naming what was given up, but only a shard waits for it.
+    image.snapshots().stream()
+        .flatMap(Snapshot::files)
+        .filter(SortedFileRef::givenUp)
+        .forEach(file -> needed.remove(file.path()));
+    needed.addAll(givenUpFiles(image));
     unfenced(image).forEach(server -> needed.add(StorageLayout.serverLog(server.value())));
     return needed;
   }
@@ -196,7 +203,8 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
                     index.hitsOn(shard).stream()
                         .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
             .map(LossIndex.Hit::loss)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    image.snapshots().stream().flatMap(index::hitsOn).forEach(hit -> felt.add(hit.loss()));
     // A report is cut short, and what has been given up must not keep the rest out of it.
     Set<String> ordered = givenUpFiles(image);
     ordered.addAll(givenUp);

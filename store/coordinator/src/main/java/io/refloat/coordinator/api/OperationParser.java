@@ -4,7 +4,11 @@ import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.CloneOptions;
+import io.refloat.coordinator.operations.CloneTable;
+import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DeleteSnapshot;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.FamilyAlteration;
@@ -15,22 +19,27 @@ import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.operations.Refusable;
+import io.refloat.coordinator.operations.ReplaceRows;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.operations.SwitchAutomation;
 import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.environment.RackNames;
 import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.SnapshotSource;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.Granularity;
+import io.refloat.protocol.table.KeyRange;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,8 +74,52 @@ final class OperationParser {
           new SwitchAutomation(
               automation(request.getSwitchAutomation().getAutomation()),
               request.getSwitchAutomation().getOn());
+      case CREATE_SNAPSHOT ->
+          new CreateSnapshot(
+              name("table", request.getTable()),
+              newSnapshotName(request.getCreateSnapshot().getName()));
+      case DELETE_SNAPSHOT ->
+          new DeleteSnapshot(name("snapshot", request.getDeleteSnapshot().getName()));
+      case CLONE_TABLE ->
+          new CloneTable(
+              name("snapshot", request.getCloneTable().getName()),
+              name("table", request.getTable()),
+              options(request.getCloneTable()));
+      case UNDROP_TABLE -> CloneTable.undrop(name("table", request.getTable()));
+      case RESTORE_SNAPSHOT ->
+          ReplaceRows.restore(
+              name("snapshot", request.getRestoreSnapshot().getName()),
+              options(request.getRestoreSnapshot()),
+              !request.getPurge());
+      case DELETE_ROWS ->
+          ReplaceRows.delete(
+              name("table", request.getTable()),
+              range(request.getDeleteRows()),
+              !request.getPurge());
       default -> onTable(name("table", request.getTable()), request);
     };
+  }
+
+  private static String newSnapshotName(String name) {
+    require(
+        !name.startsWith(UndoNames.PREFIX),
+        "names that begin with '"
+            + UndoNames.PREFIX
+            + "' are for the snapshots that operations leave");
+    return name("snapshot", name);
+  }
+
+  private static CloneOptions options(SnapshotSource source) {
+    require(source.getMaxAgeMicros() >= 0, "the age limit is too long");
+    return CloneOptions.of(source);
+  }
+
+  private static RowKeyRange range(KeyRange asked) {
+    var range = new RowKeyRange(key(asked.getStart()), key(asked.getEnd()));
+    require(
+        range.end().isUnbounded() || range.start().compareTo(range.end()) < 0,
+        "the range " + range + " has no keys: its end must come after its start");
+    return range;
   }
 
   private static Automation automation(io.refloat.protocol.admin.Automation asked) {
@@ -87,8 +140,8 @@ final class OperationParser {
               families(request.getCreateTable().getFamiliesList()),
               request.getCreateTable().getSplitKeysList(),
               request.getCreateTable().getGranularity());
-      case ALTER_TABLE -> alter(table, request.getAlterTable());
-      case DROP_TABLE -> new DropTable(table);
+      case ALTER_TABLE -> alter(table, request.getAlterTable(), !request.getPurge());
+      case DROP_TABLE -> new DropTable(table, !request.getPurge());
       case HOLD_TABLE -> new HoldTable(table);
       case FLUSH_TABLE -> new MaintainTable(table, false);
       case COMPACT_TABLE -> new MaintainTable(table, true);
@@ -159,7 +212,9 @@ final class OperationParser {
       return Duration.ofMillis(millis);
     }
     // These take as long as the table is large, and keep nothing offline meanwhile.
-    return request.hasFlushTable() || request.hasCompactTable() ? LONGEST_DEADLINE : USUAL_DEADLINE;
+    return request.hasFlushTable() || request.hasCompactTable() || request.hasCreateSnapshot()
+        ? LONGEST_DEADLINE
+        : USUAL_DEADLINE;
   }
 
   static String name(String of, String name) {
@@ -214,7 +269,8 @@ final class OperationParser {
     return new CreateTable(table, families, keys, granularity);
   }
 
-  private static AlterTable alter(String table, io.refloat.protocol.admin.AlterTable asked) {
+  private static AlterTable alter(
+      String table, io.refloat.protocol.admin.AlterTable asked, boolean undoable) {
     requireFew(asked.getChangeFamiliesCount());
     List<FamilyAlteration> changes =
         Stream.concat(
@@ -226,7 +282,8 @@ final class OperationParser {
     dropped.forEach(OperationParser::familyName);
     requireDistinct(
         Stream.concat(changes.stream().map(FamilyAlteration::name), dropped.stream()).toList());
-    return new AlterTable(table, changes, dropped, asked.getKeepsCells());
+    return new AlterTable(
+        table, changes, dropped, asked.getKeepsCells(), undoable && !asked.getKeepsCells());
   }
 
   private static FamilyAlteration change(io.refloat.protocol.admin.FamilyChange asked) {

@@ -12,9 +12,12 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableDescriptor;
+import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
+import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
@@ -80,6 +83,35 @@ public final class StateWire {
     return message.build();
   }
 
+  public static TableDescriptor schema(TableSchema message) {
+    return new TableDescriptor(
+        new TableId(message.getId()),
+        message.getName(),
+        message.getVersion(),
+        message.getFamiliesList().stream().map(StateWire::family).toList(),
+        message.getLastFamilyId(),
+        message.getGranularity());
+  }
+
+  private static FamilyDescriptor family(FamilySchema message) {
+    List<FormerLimitsDescriptor> former =
+        message.getFormerList().stream()
+            .map(
+                it ->
+                    new FormerLimitsDescriptor(
+                        it.getVersion(),
+                        it.getMaxVersions(),
+                        it.getMaxAgeMicros(),
+                        it.getEndedMicros()))
+            .toList();
+    return new FamilyDescriptor(
+        message.getId(),
+        message.getName(),
+        message.getMaxVersions(),
+        message.getMaxAgeMicros(),
+        former);
+  }
+
   public static ManifestPlace place(CheckpointRef.Place place) {
     return ManifestPlace.newBuilder()
         .setFile(place.file())
@@ -125,21 +157,27 @@ public final class StateWire {
           .setPath(file.path())
           .setBytes(file.bytes())
           .setGivenUp(file.givenUp())
+          .setCleared(file.cleared())
           .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()))
           .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
     }
-    shard.contents().bequests().forEach(bequest -> addBequest(open, bequest, shard));
+    shard
+        .contents()
+        .bequests()
+        .forEach(bequest -> open.addBequests(bequest(bequest, shard.range())));
     return open.build();
   }
 
-  private static void addBequest(Open.Builder open, UnflushedWalRef bequest, ShardState shard) {
+  /** Its range is left out if that is {@code whole}. */
+  public static Bequest bequest(UnflushedWalRef bequest, RowKeyRange whole) {
     var message =
-        open.addBequestsBuilder()
+        Bequest.newBuilder()
             .setDeadIncarnation(bequest.server().value())
             .setEpoch(bequest.epoch().value())
             .setFlushedThrough(bequest.flushedThrough());
-    if (!bequest.range().equals(shard.range())) {
+    if (!bequest.range().equals(whole)) {
       message.setRange(range(bequest.range()));
     }
+    return message.build();
   }
 }

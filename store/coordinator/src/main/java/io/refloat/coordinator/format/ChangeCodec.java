@@ -32,6 +32,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.HistoryRecorded(var news) ->
                 out.number(140).bytes(HistoryCodec.encode(news));
             case ClusterChange.VersionRecorded(var version) -> out.number(150).version(version);
+            case ClusterChange.OfSnapshot ofSnapshot ->
+                out.number(170).bytes(SnapshotCodec.encode(ofSnapshot));
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
             case ClusterChange.OfShards ofShards -> write(ofShards, out);
@@ -102,6 +104,9 @@ final class ChangeCodec implements Codec<ClusterChange> {
               in.flag(),
               in.list(StateDecoder::number));
       case 140 -> new ClusterChange.HistoryRecorded(HistoryCodec.decode(in.bytes()));
+      case 170 -> SnapshotCodec.change(in);
+      case 171 -> new ClusterChange.TableHidden(in.table());
+      case 172 -> SnapshotCodec.rowsCleared(in);
       default -> throw StateDecoder.unknown("change", tag);
     };
   }
@@ -156,6 +161,9 @@ final class ChangeCodec implements Codec<ClusterChange> {
               .list(dropped, StateEncoder::text);
       case ClusterChange.SchemaSpread(var table, var micros) ->
           out.number(43).table(table).number(micros);
+      case ClusterChange.TableHidden(var table) -> out.number(171).table(table);
+      case ClusterChange.RowsCleared cleared ->
+          out.number(172).bytes(SnapshotCodec.encode(cleared));
       case ClusterChange.TableRetired(var table) -> out.number(44).table(table);
       case ClusterChange.TableRemoved(var table) -> out.number(45).table(table);
     }

@@ -23,7 +23,9 @@ import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.coordinator.state.VersionRecord;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
+import io.refloat.storage.Locator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,13 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 11;
+  private static final int VERSION = 12;
+
+  /** Written until the cluster is at version 6. It has no snapshots of tables, or cleared files. */
+  private static final int BEFORE_V6 = 11;
+
+  private static final int GIVEN_UP = 1;
+  private static final int CLEARED = 2;
 
   /** The version before. It has no history or cluster version, and its tables no granularity. */
   private static final int WITHOUT_GRANULARITY = 10;
@@ -57,7 +65,8 @@ final class ClusterImageFormat {
 
   static void write(StateEncoder out, ClusterImage image) {
     IdCounters last = image.counters();
-    out.number(VERSION)
+    int version = ClusterVersion.V6.isAfter(image.version().active()) ? BEFORE_V6 : VERSION;
+    out.number(version)
         .number(last.table())
         .number(last.shard())
         .number(last.epoch())
@@ -77,6 +86,9 @@ final class ClusterImageFormat {
         .list(image.deadLogs(), ClusterImageFormat::writeDeadLog)
         .list(image.directives().switchedOff(), StateEncoder::automation)
         .list(image.directives().drains(), ClusterImageFormat::writeDrain);
+    if (version > BEFORE_V6) {
+      out.list(image.snapshots(), SnapshotCodec::write);
+    }
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -110,8 +122,8 @@ final class ClusterImageFormat {
         new OperatorSettings(
             Set.copyOf(in.list(StateDecoder::automation)),
             in.list(
-                _ ->
-                    new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))));
+                _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
+        version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of());
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {
@@ -223,7 +235,7 @@ final class ClusterImageFormat {
         (_, file) -> {
           writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
           out.locator(file.locator());
-          out.flag(file.givenUp());
+          out.number((file.givenUp() ? GIVEN_UP : 0) | (file.cleared() ? CLEARED : 0));
         });
     out.list(
         shard.contents().bequests(),
@@ -251,15 +263,7 @@ final class ClusterImageFormat {
     ShardId id = in.shardId();
     TableId table = in.table();
     RowKeyRange range = in.range();
-    List<SortedFileRef> files =
-        in.list(
-            _ ->
-                new SortedFileRef(
-                    in.text(),
-                    in.number(),
-                    readRange(in, range),
-                    in.locator(),
-                    version > WITHOUT_GIVEN_UP && in.flag()));
+    List<SortedFileRef> files = in.list(_ -> readFile(in, range, version));
     List<UnflushedWalRef> bequests = in.list(_ -> readBequest(in, range));
     var contents = new ShardContents(files, bequests, in.epoch());
     var assignment =
@@ -272,6 +276,16 @@ final class ClusterImageFormat {
             in.millis(),
             new CrashCount(in.integer(), in.integer(), in.flag()));
     return new ShardState(id, table, range, contents, assignment, in.goal(), in.number());
+  }
+
+  private static SortedFileRef readFile(StateDecoder in, RowKeyRange whole, long version) {
+    String path = in.text();
+    long bytes = in.number();
+    RowKeyRange range = readRange(in, whole);
+    Locator locator = in.locator();
+    long marks = version > WITHOUT_GIVEN_UP ? in.number() : 0;
+    return new SortedFileRef(
+        path, bytes, range, locator, (marks & GIVEN_UP) != 0, (marks & CLEARED) != 0);
   }
 
   private static UnflushedWalRef readBequest(StateDecoder in, RowKeyRange whole) {

@@ -14,6 +14,7 @@ import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.SnapshotOperation;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.operations.SwitchAutomation;
 import io.refloat.coordinator.operations.UndrainServer;
@@ -52,6 +53,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
                 out.number(40)
                     .list(losses, ProcedureCodec::write)
                     .list(shards, StateEncoder::shardId);
+            case SnapshotOperation operation -> SnapshotOperationCodec.write(operation, out);
             case Operation operation -> write(operation, out);
             case FinalizeUpgrade(var target, var obstacle) ->
                 out.number(50).number(target.number()).text(obstacle);
@@ -98,12 +100,12 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               .list(families, StateEncoder::family)
               .list(keys, StateEncoder::key)
               .granularity(granularity);
-      case AlterTable(var table, var changes, var dropped, boolean keepsCells) ->
-          out.number(keepsCells ? 41 : 9)
+      case AlterTable(var table, var changes, var dropped, boolean keepsCells, boolean undoable) ->
+          out.number(undoable ? 171 : keepsCells ? 41 : 9)
               .text(table)
               .list(changes, ProcedureCodec::write)
               .list(dropped, StateEncoder::text);
-      case DropTable(var table) -> out.number(4).text(table);
+      case DropTable(var table, boolean undoable) -> out.number(undoable ? 170 : 4).text(table);
       case HoldTable(var table) -> out.number(5).text(table);
       case MaintainTable(var table, boolean compact, var from) ->
           out.number(compact ? 21 : 20).text(table).key(from);
@@ -126,23 +128,29 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               in.list(StateDecoder::family),
               in.list(StateDecoder::key),
               in.granularity(tag == 120));
-      case 4 -> new DropTable(in.text());
+      case 4, 170 -> new DropTable(in.text(), tag == 170);
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
-      case 9, 41 ->
+      case 9, 41, 171 ->
           new AlterTable(
               in.text(),
               in.list(ProcedureCodec::familyChange),
               in.list(StateDecoder::text),
-              tag == 41);
+              tag == 41,
+              tag == 171);
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
       case 40 -> new AbandonLost(in.list(ProcedureCodec::loss), in.list(StateDecoder::shardId));
       case 50 -> new FinalizeUpgrade(new ClusterVersion(in.integer()), in.text()).under(supported);
+      case SnapshotOperationCodec.CREATE,
+          SnapshotOperationCodec.DELETE,
+          SnapshotOperationCodec.CLONE,
+          SnapshotOperationCodec.REPLACE ->
+          SnapshotOperationCodec.read(tag, in);
       default -> throw StateDecoder.unknown("procedure", tag);
     };
   }

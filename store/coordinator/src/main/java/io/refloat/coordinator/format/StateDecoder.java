@@ -1,6 +1,8 @@
 package io.refloat.coordinator.format;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.CheckpointRef;
@@ -83,6 +85,14 @@ final class StateDecoder {
     try {
       return in.readByteArray();
     } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  <T> T message(Parser<T> parser) {
+    try {
+      return parser.parseFrom(bytes());
+    } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
   }

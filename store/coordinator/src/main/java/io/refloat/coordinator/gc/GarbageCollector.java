@@ -21,7 +21,7 @@ public final class GarbageCollector {
   private static final Logger log = LoggerFactory.getLogger(GarbageCollector.class);
   private static final int LANES = 8;
   private static final int FILES_PER_LANE = 128;
-  private static final Duration PAUSE = Duration.ofSeconds(1);
+  static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Term term;
   private int lanesRunning;

@@ -11,6 +11,8 @@ import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -98,7 +100,20 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
             new ClusterChange.ShardsAdvanced(ClusterChange.Advance.CLOSING, List.of(shard.id())));
       }
     }
+    markSnapshots(step);
     return step.remember(new AbandonLost(losses, hit.stream().map(ShardState::id).toList())).done();
+  }
+
+  /** Only an owner can salvage a file, so a snapshot stays damaged. */
+  private void markSnapshots(Step<ClusterState, ClusterChange, Effect> step) {
+    Set<String> lost = losses.stream().map(Loss::path).collect(Collectors.toSet());
+    for (Snapshot snapshot : step.state().snapshots().all()) {
+      List<String> own =
+          snapshot.files().map(SortedFileRef::path).filter(lost::contains).distinct().toList();
+      if (!own.isEmpty()) {
+        step.change(new ClusterChange.SnapshotDamaged(snapshot.name(), own));
+      }
+    }
   }
 
   private static Stream<Loss> ofKind(List<Loss> losses, Loss.Kind kind) {

@@ -4,12 +4,15 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.admin.SnapshotOrigin;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,17 +21,69 @@ import java.util.stream.Stream;
  * Adds, changes and drops a table's families, while it serves.
  *
  * @param keepsCells whether it is refused if it would delete any
+ * @param undoable whether it first takes a snapshot, if it deletes any
  */
 public record AlterTable(
-    String table, List<FamilyAlteration> changes, List<String> dropped, boolean keepsCells)
+    String table,
+    List<FamilyAlteration> changes,
+    List<String> dropped,
+    boolean keepsCells,
+    boolean undoable)
     implements Operation {
+  /** One that takes no snapshot. */
+  public AlterTable(
+      String table, List<FamilyAlteration> changes, List<String> dropped, boolean keepsCells) {
+    this(table, changes, dropped, keepsCells, false);
+  }
+
+  @Override
+  public Refusable storableAt(ClusterVersion version) {
+    return ClusterVersion.V6.isAfter(version)
+        ? new AlterTable(table, changes, dropped, keepsCells)
+        : this;
+  }
 
   @Override
   public Plan<ClusterState, ClusterChange, Effect> plan() {
-    return Plan.<ClusterState, ClusterChange, Effect>begin()
-        .step("check", this::check, Step::done)
-        .commit("change the schema", this::alter)
+    var plan =
+        Plan.<ClusterState, ClusterChange, Effect>begin().step("check", this::check, Step::done);
+    if (undoable) {
+      plan =
+          plan.step(
+                  "begin a snapshot, if cells are to go",
+                  this::beginSnapshot,
+                  step -> SnapshotSteps.forUndo(step).discard())
+              .step(
+                  "flush each shard and keep its files",
+                  this::takeSnapshot,
+                  step -> withdraw(step).done());
+    }
+    return plan.commit("change the schema", this::alter)
         .then("hand it to the table's servers", this::spread);
+  }
+
+  private Next beginSnapshot(Step<ClusterState, ClusterChange, Effect> step) {
+    TableState before = tableIn(step.state());
+    if (lossOfCells(before.schema()).isPresent()) {
+      SnapshotSteps.forUndo(step).begin(before, RowKeyRange.ALL, SnapshotOrigin.ALTER);
+    }
+    return step.done();
+  }
+
+  private Next takeSnapshot(Step<ClusterState, ClusterChange, Effect> step) {
+    SnapshotSteps undo = SnapshotSteps.forUndo(step);
+    return step.state().snapshots().named(undo.name()).isPresent()
+        ? undo.walk(ShardWalk::flushThoseThatServe)
+        : withdraw(step).done();
+  }
+
+  private Step<ClusterState, ClusterChange, Effect> withdraw(
+      Step<ClusterState, ClusterChange, Effect> step) {
+    return SnapshotSteps.forUndo(step).withdraw(tableIn(step.state()));
+  }
+
+  private Optional<Refusal> lossOfCells(TableDescriptor schema) {
+    return CellLosses.refusal(schema, familiesLeftOf(schema));
   }
 
   private Next alter(Step<ClusterState, ClusterChange, Effect> step) {
@@ -62,7 +117,7 @@ public record AlterTable(
   }
 
   private Optional<Refusal> unconfirmed(TableDescriptor schema) {
-    return keepsCells ? CellLosses.refusal(schema, familiesLeftOf(schema)) : Optional.empty();
+    return keepsCells ? lossOfCells(schema) : Optional.empty();
   }
 
   private Optional<Refusal> tooLarge(ClusterState state) {

@@ -5,6 +5,9 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -56,23 +59,39 @@ public record CreateTable(
   /** A namesake that is being created or dropped may be gone by the time we have its lock. */
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return Refusal.when(
-            Refusal.unlessTableExists(state, table).isEmpty(),
-            Refusal.Kind.ALREADY_EXISTS,
-            "table '" + table + "' already exists")
-        .or(() -> tooLarge(state));
+    return Refusal.ifTableExists(state, table).or(() -> tooLarge(state));
   }
 
   private Optional<Refusal> tooLarge(ClusterState state) {
+    return tooManyShards(state, splitKeys, table)
+        .or(() -> FamilyLimit.refusal(state, List.of(), families));
+  }
+
+  /** For a table that is to be made of a snapshot, in the place of any that has its name. */
+  static Optional<Refusal> tooLarge(ClusterState state, Snapshot snapshot, String table) {
+    List<RowKey> splitKeys =
+        snapshot.parts().stream().skip(1).map(it -> it.range().start()).toList();
+    List<FamilyDescriptor> replaced =
+        state.tableNamed(table).map(it -> it.schema().families()).orElse(List.of());
+    return tooManyShards(state, splitKeys, table)
+        .or(() -> FamilyLimit.refusal(state, replaced, snapshot.head().schema().families()));
+  }
+
+  private static Optional<Refusal> tooManyShards(
+      ClusterState state, List<RowKey> splitKeys, String table) {
+    TableId replaced = state.tableNamed(table).map(TableState::id).orElse(null);
     long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
-    long taken = state.shards().stream().mapToLong(it -> weightOf(it.range().start())).sum();
+    long taken =
+        state.shards().stream()
+            .filter(it -> !it.table().equals(replaced))
+            .mapToLong(it -> weightOf(it.range().start()))
+            .sum();
     long wanted = 1 + splitKeys.stream().mapToLong(CreateTable::weightOf).sum();
     return Refusal.when(
-            taken + wanted > most,
-            Refusal.Kind.INVALID,
-            "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
-                .formatted(most, Math.max(most - taken, 0)))
-        .or(() -> FamilyLimit.refusal(state, List.of(), families));
+        taken + wanted > most,
+        Refusal.Kind.INVALID,
+        "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
+            .formatted(most, Math.max(most - taken, 0)));
   }
 
   private static long weightOf(RowKey key) {

@@ -3,22 +3,57 @@ package io.refloat.coordinator.operations;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
+import io.refloat.protocol.admin.SnapshotOrigin;
 
 /**
- * Drops a table. It commits first, so that its shards can be closed without flushing what is about
- * to be deleted.
+ * Drops a table. It commits first, so that its shards can be closed without a flush if nothing is
+ * to be kept, or there is no room for it.
+ *
+ * @param undoable whether the table is kept as a snapshot
  */
-public record DropTable(String table) implements Operation {
+public record DropTable(String table, boolean undoable) implements Operation {
+  /** For good. */
+  public DropTable(String table) {
+    this(table, false);
+  }
+
+  @Override
+  public Refusable storableAt(ClusterVersion version) {
+    return ClusterVersion.V6.isAfter(version) ? new DropTable(table) : this;
+  }
+
   @Override
   public Plan<ClusterState, ClusterChange, Effect> plan() {
+    if (undoable) {
+      return Plan.<ClusterState, ClusterChange, Effect>begin()
+          .step("check", this::check, Step::done)
+          .commit("hide it from clients", this::hide)
+          .then(
+              "close each shard and keep its files",
+              step -> SnapshotSteps.forUndo(step).walk(ShardWalk::close))
+          .then(
+              "discard any that there was no room for",
+              step -> retire(step, tableIn(step.state())).done())
+          .then("remove it", step -> remove(step, table));
+    }
     return Plan.<ClusterState, ClusterChange, Effect>begin()
         .step("check", this::check, Step::done)
         .commit("hide it from clients", step -> retire(step, tableIn(step.state())).done())
         .then("close its shards and remove it", step -> remove(step, table));
+  }
+
+  private Next hide(Step<ClusterState, ClusterChange, Effect> step) {
+    TableState doomed = tableIn(step.state());
+    return SnapshotSteps.forUndo(step)
+        .begin(doomed, RowKeyRange.ALL, SnapshotOrigin.DROP)
+        .change(new ClusterChange.TableHidden(doomed.id()))
+        .done();
   }
 
   /** Discards a table's shards and, when no server answers for any, removes it and its files. */

@@ -13,13 +13,23 @@ import java.util.function.Supplier;
  * The names of locks. A table's is its name, so that a drop and a create take turns. A shard's is
  * its first key rather than its id, so that a split or merge also holds the children that it makes.
  */
-final class Locks {
+public final class Locks {
   private static final int LONGEST_KEY_IN_A_NAME = 64;
   private static final int HASH_DIGITS = 32;
 
   private Locks() {}
 
-  static Resource table(String name) {
+  /** Shared by whoever reads the snapshot, and so keeps it from being deleted. */
+  public static Resource snapshot(String name) {
+    return Resource.named("snapshot " + name);
+  }
+
+  /** One walk at a time for a table, or two would keep replacing each other's goals. */
+  static Lock maintenance(String table) {
+    return table(table).child("maintenance").exclusive();
+  }
+
+  public static Resource table(String name) {
     return Resource.named("table " + name);
   }
 

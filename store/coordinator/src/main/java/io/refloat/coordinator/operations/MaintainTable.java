@@ -4,21 +4,18 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
-import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
-import io.refloat.coordinator.state.TableState;
-import io.refloat.coordinator.state.TargetState;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Flushes every shard of a table and, if told to, compacts each into one file. It goes through the
- * keys in order, a few shards for each server at a time. That may take hours, so it locks no shard:
- * a split, merge or move simply replaces its goal, and it asks again when that has ended.
+ * Flushes every shard of a table and, if told to, compacts each into one file. That may take hours,
+ * so it is a {@link ShardWalk}.
  *
  * @param from all keys below this are done
  */
@@ -29,10 +26,9 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
     this(table, compact, RowKey.UNBOUNDED);
   }
 
-  /** One at a time for a table, or two would keep replacing each other's goals. */
   @Override
   public List<Lock> locks(ClusterState state) {
-    return List.of(Locks.table(table).child("maintenance").exclusive());
+    return List.of(Locks.maintenance(table));
   }
 
   @Override
@@ -43,43 +39,23 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
         .commit("finish", Step::done);
   }
 
-  /**
-   * Waits only for the first shard that is not done, so that a run for each shard is not needed.
-   */
   private Next advance(Step<ClusterState, ClusterChange, Effect> step) {
-    var maintained = new TargetState.Maintained(step.id().value());
-    TableState whole = tableIn(step.state());
-    int width = SHARDS_PER_SERVER * Math.max(whole.servers().size(), 1);
-    var window = new ArrayList<ShardState>();
-    for (ShardId id : whole.shardsFrom(from)) {
-      ShardState shard = step.state().shard(id);
-      if (window.isEmpty() && shard.goal().equals(maintained)) {
-        ShardSteps.want(step, shard, new TargetState.Open());
-      } else if (window.add(shard) && window.size() == width) {
-        break;
-      }
-    }
-    if (window.isEmpty()) {
-      return step.remember(new MaintainTable(table, compact)).done();
-    }
-    var wanted = new TargetState.Maintain(maintained.request(), compact);
-    window.stream()
-        .filter(it -> it.goal() instanceof TargetState.Open)
-        .forEach(it -> ShardSteps.want(step, it, wanted));
-    RowKey reached = window.getFirst().range().start();
+    Optional<ShardState> next = walk(step).maintain(compact);
+    RowKey reached = next.map(it -> it.range().start()).orElse(RowKey.UNBOUNDED);
     if (!reached.equals(from)) {
       step.remember(new MaintainTable(table, compact, reached));
     }
-    return step.waitFor(window.getFirst().id());
+    return next.map(it -> step.waitFor(it.id())).orElseGet(step::done);
   }
 
-  /** What has been flushed or compacted stays so, which no reader can tell. */
   private Next withdraw(Step<ClusterState, ClusterChange, Effect> step) {
-    tableIn(step.state()).shardsFrom(from).stream()
-        .map(step.state()::shard)
-        .filter(shard -> shard.goal().isMaintenance())
-        .forEach(shard -> ShardSteps.want(step, shard, new TargetState.Open()));
+    walk(step).withdraw();
     return step.done();
+  }
+
+  private ShardWalk walk(Step<ClusterState, ClusterChange, Effect> step) {
+    var left = new RowKeyRange(from, RowKey.UNBOUNDED);
+    return new ShardWalk(step, tableIn(step.state()), left, SHARDS_PER_SERVER);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.refloat.coordinator.operations;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.Step;
@@ -15,6 +16,14 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
    * locks, since those ahead of it may have changed the answer.
    */
   Optional<Refusal> refusal(ClusterState state);
+
+  /**
+   * The form in which it is submitted to a cluster of that version. Even one that is refused is
+   * recorded, so one that has no such form must throw.
+   */
+  default Refusable storableAt(ClusterVersion version) {
+    return this;
+  }
 
   /** The first step of every plan. It has nothing to undo. */
   default Next check(Step<ClusterState, ClusterChange, Effect> step) {

@@ -4,10 +4,14 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.protocol.UndoNames;
 import java.util.Optional;
 
 /** Why an operation cannot be done, in one line for whoever asked. */
 public record Refusal(Kind kind, String message) {
+  static final String UNDO_IS_LIMITED =
+      "what is kept for undo goes after a day, or sooner if it is purged or room is short";
+
   /** What sort of mistake it was. */
   public enum Kind {
     INVALID,
@@ -26,6 +30,21 @@ public record Refusal(Kind kind, String message) {
             .filter(found -> found.stage() == TableState.Stage.SERVING)
             .isPresent();
     return when(!serves, Kind.NOT_FOUND, "there is no table '" + table + "'");
+  }
+
+  public static Optional<Refusal> ifTableExists(ClusterState state, String table) {
+    return when(
+        unlessTableExists(state, table).isEmpty(),
+        Kind.ALREADY_EXISTS,
+        "table '" + table + "' already exists");
+  }
+
+  static Optional<Refusal> unlessSnapshotExists(ClusterState state, String name) {
+    String hint = name.startsWith(UndoNames.PREFIX) ? ": " + UNDO_IS_LIMITED : "";
+    return when(
+        state.snapshots().named(name).isEmpty(),
+        Kind.NOT_FOUND,
+        "there is no snapshot '" + name + "'" + hint);
   }
 
   static Optional<Refusal> unlessFamilyExists(TableDescriptor schema, String family) {

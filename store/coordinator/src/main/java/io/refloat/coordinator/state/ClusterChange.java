@@ -6,6 +6,7 @@ import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Everything that can happen to the cluster's state. New ids and epochs are not given here: they
@@ -20,6 +21,12 @@ public sealed interface ClusterChange {
 
   /** Of some shards. */
   sealed interface OfShards extends ClusterChange {}
+
+  /** Of a snapshot, or of a table that is made of one. */
+  sealed interface OfSnapshot extends ClusterChange {
+    /** Its name. */
+    String snapshot();
+  }
 
   /** Of what operators have directed. */
   sealed interface OfDirectives extends ClusterChange {}
@@ -88,11 +95,46 @@ public sealed interface ClusterChange {
   /** Every server that answers for the table had its latest schema by this time. */
   record SchemaSpread(TableId table, long micros) implements OfTable {}
 
+  /** Hides a table from clients, and leaves its shards as they are. */
+  record TableHidden(TableId table) implements OfTable {}
+
+  /** Deletes a range of rows, whose shards are at rest and have flushed everything. */
+  record RowsCleared(TableId table, RowKeyRange range) implements OfTable {}
+
   /** Hides a table from clients, and wants all of its shards discarded. */
   record TableRetired(TableId table) implements OfTable {}
 
   /** Forgets a table that is at rest, and lets go of its files. */
   record TableRemoved(TableId table) implements OfTable {}
+
+  record SnapshotBegun(SnapshotHead head) implements OfSnapshot {
+    @Override
+    public String snapshot() {
+      return head.name();
+    }
+  }
+
+  /** Shares what its table's shards now have, from where it has reached up to {@code end}. */
+  record SnapshotExtended(String snapshot, RowKey end) implements OfSnapshot {}
+
+  /** Adds parts from elsewhere, with files that no table or other snapshot has. */
+  record SnapshotImported(String snapshot, List<SnapshotPart> parts, AssignmentEpoch latestEpoch)
+      implements OfSnapshot {}
+
+  /** An operator has given up these of its files. */
+  record SnapshotDamaged(String snapshot, List<String> files) implements OfSnapshot {}
+
+  record SnapshotDeleted(String snapshot) implements OfSnapshot {}
+
+  /** Like {@link TableAdded}, but with the snapshot's families, and a shard for each part. */
+  record SnapshotCloned(String snapshot, String table, Optional<Long> maxAgeMicros)
+      implements OfSnapshot {}
+
+  /**
+   * Puts a clone in the place of its table, which is at rest or gone. One of just a range is
+   * instead added to the shards of that range, which are at rest.
+   */
+  record SnapshotRestored(String snapshot, Optional<Long> maxAgeMicros) implements OfSnapshot {}
 
   record ShardWanted(ShardId shard, TargetState goal) implements OfShards {}
 

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cluster's state at one moment, which any thread may read: for snapshots, the sweep for lost
@@ -26,7 +27,8 @@ public record ClusterImage(
     List<String> garbage,
     List<CheckpointRef> manifests,
     List<FencedWalState> deadLogs,
-    OperatorSettings directives) {
+    OperatorSettings directives,
+    List<Snapshot> snapshots) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<ShardState> shardsByVersion() {
@@ -44,10 +46,17 @@ public record ClusterImage(
         .toList();
   }
 
+  /** Of every shard, and of every part of a snapshot. */
+  public Stream<ShardContents> contents() {
+    return Stream.concat(
+        shards.stream().map(ShardState::contents),
+        snapshots.stream().flatMap(it -> it.parts().stream()).map(SnapshotPart::contents));
+  }
+
   /** Every file and dead log that the state refers to, and so must exist. */
   public Set<String> namedFiles() {
     var named = new HashSet<String>();
-    shards.forEach(shard -> shard.contents().paths().forEach(named::add));
+    contents().forEach(held -> held.paths().forEach(named::add));
     manifests.forEach(manifest -> manifest.paths().forEach(named::add));
     return named;
   }

@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.procedure.Waker;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
@@ -31,6 +33,7 @@ public final class ClusterState {
   private final Set<ShardId> quarantined = new TreeSet<>();
   private final ServerRegistry servers = new ServerRegistry();
   private final FileRefCounts files = new FileRefCounts();
+  private final SnapshotRegistry snapshots = new SnapshotRegistry();
   private final CheckpointRefs manifests = new CheckpointRefs(files);
   private final Map<IncarnationId, FencedWalState> deadLogs = new TreeMap<>();
 
@@ -67,16 +70,20 @@ public final class ClusterState {
     image.manifests().forEach(manifests::put);
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
-    countStoredBytes(image);
+    image.snapshots().forEach(snapshots::put);
+    tables.values().forEach(this::countStoredBytes);
   }
 
-  private void countStoredBytes(ClusterImage image) {
+  /** Counts afresh, for a table that has been given files which it may have had already. */
+  void countStoredBytes(TableState table) {
     var sharedSeen = new HashSet<String>();
-    for (ShardState shard : image.shards()) {
-      FileTotals totals = table(shard.table()).files();
-      for (SortedFileRef file : shard.contents().files()) {
+    table.files().forgetBytes();
+    for (ShardId id : table.shards()) {
+      for (SortedFileRef file : shard(id).contents().files()) {
         if (files.references(file.path()) == 1 || sharedSeen.add(file.path())) {
-          totals.addBytes(file.bytes());
+          table.files().add(file);
+        } else {
+          table.files().share(file);
         }
       }
     }
@@ -92,6 +99,7 @@ public final class ClusterState {
       case ClusterChange.OfServer ofServer -> new ServerChanges(this).apply(ofServer);
       case ClusterChange.OfTable ofTable -> new TableChanges(this).apply(ofTable);
       case ClusterChange.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
+      case ClusterChange.OfSnapshot ofSnapshot -> new SnapshotChanges(this).apply(ofSnapshot);
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
@@ -125,7 +133,8 @@ public final class ClusterState {
         List.copyOf(files.garbage()),
         manifests.all(),
         List.copyOf(deadLogs.values()),
-        directives);
+        directives,
+        List.copyOf(snapshots.all()));
   }
 
   public IdCounters counters() {
@@ -164,6 +173,10 @@ public final class ClusterState {
     return manifests;
   }
 
+  public SnapshotRegistry snapshots() {
+    return snapshots;
+  }
+
   public FileRefCounts files() {
     return files;
   }
@@ -191,6 +204,14 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(shards.values());
   }
 
+  /** Those of a table's shards that hold a key of the range, in order of key. */
+  public Stream<ShardState> shardsIn(TableState table, RowKeyRange range) {
+    // The collection's own stream would first count all that follow.
+    return Streams.stream(table.shardsFrom(range.start()).iterator())
+        .map(this::shard)
+        .takeWhile(shard -> range.clippedTo(shard.range()).isPresent());
+  }
+
   public Optional<ShardState> findShard(ShardId id) {
     return Optional.ofNullable(shards.get(id));
   }
@@ -201,9 +222,10 @@ public final class ClusterState {
 
   /** The size of a shard's files. One that shards share is divided evenly among them. */
   public long storedBytesOf(ShardState shard) {
+    FileTotals totals = table(shard.table()).files();
     long bytes = 0;
     for (SortedFileRef file : shard.contents().files()) {
-      bytes += file.bytes() / files.references(file.path());
+      bytes += totals.shareOf(file);
     }
     return bytes;
   }
@@ -228,6 +250,10 @@ public final class ClusterState {
 
   AssignmentEpoch nextEpoch() {
     return new AssignmentEpoch(++lastEpoch);
+  }
+
+  void skipEpochsThrough(AssignmentEpoch epoch) {
+    lastEpoch = Math.max(lastEpoch, epoch.value());
   }
 
   IncarnationId nextIncarnation() {
@@ -300,9 +326,8 @@ public final class ClusterState {
   }
 
   void release(ShardState holder, SortedFileRef file) {
-    if (files.release(file.path())) {
-      table(holder.table()).files().addBytes(-file.bytes());
-    }
+    files.release(file.path());
+    table(holder.table()).files().release(file);
   }
 
   /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */

@@ -40,15 +40,13 @@ public final class FileRefCounts {
     return shared.getOrDefault(path, 1);
   }
 
-  /** Returns whether that was the last reference. */
-  boolean release(String path) {
+  void release(String path) {
     Integer references = shared.remove(path);
     if (references == null) {
       garbage.add(path);
     } else {
       add(path, references - 1);
     }
-    return references == null;
   }
 
   void condemn(String path) {

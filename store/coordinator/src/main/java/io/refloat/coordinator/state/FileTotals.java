@@ -1,11 +1,16 @@
 package io.refloat.coordinator.state;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Arrays;
 
 /**
  * The sorted files of one table in figures, kept up as they change so that asking costs nothing.
  */
 public final class FileTotals {
+  /** For each file to which the table has several references, how many more than one. */
+  private final Multiset<String> repeats = HashMultiset.create();
+
   private long bytes;
   private long references;
 
@@ -22,6 +27,11 @@ public final class FileTotals {
     return references;
   }
 
+  /** A file's size, divided evenly among the table's references to it. */
+  long shareOf(SortedFileRef file) {
+    return file.bytes() / (1 + repeats.count(file.path()));
+  }
+
   public int mostOfOneShard() {
     int most = Math.max(shardsByFiles.length - 1, 0);
     while (most > 0 && shardsByFiles[most] == 0) {
@@ -30,8 +40,23 @@ public final class FileTotals {
     return most;
   }
 
-  void addBytes(long change) {
-    bytes += change;
+  /** The table's first reference to a file. */
+  void add(SortedFileRef file) {
+    bytes += file.bytes();
+  }
+
+  /** A further one. */
+  void share(SortedFileRef file) {
+    repeats.add(file.path());
+  }
+
+  void release(SortedFileRef file) {
+    bytes -= repeats.remove(file.path()) ? 0 : file.bytes();
+  }
+
+  void forgetBytes() {
+    bytes = 0;
+    repeats.clear();
   }
 
   /** A shard has come, for a change of 1, or gone, for -1. */

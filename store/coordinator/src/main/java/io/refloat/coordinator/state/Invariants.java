@@ -32,6 +32,7 @@ public final class Invariants {
     var check = new Invariants(image);
     check.rangesTileEachTable();
     check.epochsAreUnique();
+    image.snapshots().forEach(check::isSound);
     image.shards().forEach(check::hasOwnerOrRecovery);
     check.referencesAreCounted();
     check.deadLogsAreThoseOfBequests();
@@ -57,6 +58,9 @@ public final class Invariants {
               && table.spreadVersion() == table.schema().version(),
           "nobody is finishing %s",
           table);
+    }
+    for (Snapshot snapshot : image.snapshots()) {
+      check.expect(snapshot.isComplete(), "nobody is finishing snapshot %s", snapshot.name());
     }
     for (Drain drain : image.directives().drains()) {
       check.expect(!drain.undoing(), "nobody is undoing the drain of %s", drain.server());
@@ -92,6 +96,22 @@ public final class Invariants {
       byTable.remove(table.schema().table());
     }
     expect(byTable.isEmpty(), "there are shards of the unknown tables %s", byTable.keySet());
+  }
+
+  private void isSound(Snapshot snapshot) {
+    RowKey reached = snapshot.head().range().start();
+    for (SnapshotPart part : snapshot.parts()) {
+      expect(
+          part.range().start().equals(reached),
+          "snapshot %s has a gap or overlap at %s",
+          snapshot.name(),
+          part.range());
+      reached = part.range().end();
+    }
+    expect(
+        snapshot.latestEpoch().value() <= image.counters().epoch(),
+        "snapshot %s has edits that would outrank new ones",
+        snapshot.name());
   }
 
   private void epochsAreUnique() {
@@ -139,8 +159,9 @@ public final class Invariants {
 
   private void referencesAreCounted() {
     var references = new HashMap<String, Integer>();
-    image.shards().stream()
-        .flatMap(shard -> shard.contents().paths())
+    image
+        .contents()
+        .flatMap(ShardContents::paths)
         .forEach(path -> references.merge(path, 1, Integer::sum));
     references.forEach(
         (path, count) -> {
@@ -149,7 +170,10 @@ public final class Invariants {
               count == counted, "%s has %d references, but %d are counted", path, count, counted);
         });
     for (String path : image.sharedFiles().keySet()) {
-      expect(references.containsKey(path), "%s is kept, though no shard refers to it", path);
+      expect(
+          references.containsKey(path),
+          "%s is kept, though no shard or snapshot refers to it",
+          path);
     }
     Set<String> named = image.namedFiles();
     for (String path : image.garbage()) {
@@ -161,8 +185,9 @@ public final class Invariants {
     Set<IncarnationId> kept =
         image.deadLogs().stream().map(FencedWalState::server).collect(Collectors.toSet());
     Set<IncarnationId> needed =
-        image.shards().stream()
-            .flatMap(shard -> shard.contents().bequests().stream())
+        image
+            .contents()
+            .flatMap(held -> held.bequests().stream())
             .map(UnflushedWalRef::server)
             .collect(Collectors.toSet());
     expect(kept.equals(needed), "the dead logs are of %s, but bequests name %s", kept, needed);

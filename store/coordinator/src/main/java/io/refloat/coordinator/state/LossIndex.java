@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Tells which of some losses a shard suffers from. */
 public final class LossIndex {
@@ -22,6 +23,15 @@ public final class LossIndex {
         byServer.computeIfAbsent(loss.server(), _ -> new ArrayList<>()).add(loss);
       }
     }
+  }
+
+  /** The lost files of a snapshot that nobody has given up yet. */
+  public Stream<Hit> hitsOn(Snapshot snapshot) {
+    return snapshot
+        .files()
+        .filter(file -> !file.givenUp())
+        .flatMap(
+            file -> Stream.ofNullable(files.get(file.path())).map(it -> new Hit(it, file.range())));
   }
 
   public List<Hit> hitsOn(ShardState shard) {

@@ -1,6 +1,8 @@
 package io.refloat.coordinator.state;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Row keys from {@code start} up to but not including {@code end}. */
 public record RowKeyRange(RowKey start, RowKey end) {
@@ -24,6 +26,16 @@ public record RowKeyRange(RowKey start, RowKey end) {
     return to.isUnbounded() || from.compareTo(to) < 0
         ? Optional.of(new RowKeyRange(from, to))
         : Optional.empty();
+  }
+
+  /** The keys that are not in {@code hole}, as up to two ranges. */
+  List<RowKeyRange> minus(RowKeyRange hole) {
+    return Stream.of(
+            new RowKeyRange(RowKey.UNBOUNDED, hole.start),
+            new RowKeyRange(hole.end, RowKey.UNBOUNDED))
+        .filter(side -> !side.equals(ALL))
+        .flatMap(side -> clippedTo(side).stream())
+        .toList();
   }
 
   @Override

@@ -88,16 +88,18 @@ record ShardChanges(ClusterState state) {
   /** The children take their references first, so that no inherited file is ever without one. */
   private void replace(List<ShardState> parents, List<ShardState> children) {
     children.forEach(child -> child.contents().paths().forEach(state.files()::share));
+    FileTotals totals = state.table(parents.getFirst().table()).files();
+    children.forEach(child -> child.contents().files().forEach(totals::share));
     parents.forEach(state::remove);
     children.forEach(state::add);
   }
 
   private void changeFiles(ShardState shard, FilesChanged changed) {
     Assignment assignment = shard.assignment().recorded(changed.flushedThrough());
-    List<SortedFileRef> files = release(shard, changed.removed());
+    List<SortedFileRef> files = release(shard, changed);
     for (SortedFileRef file : changed.added()) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
-      state.table(shard.table()).files().addBytes(file.bytes());
+      state.table(shard.table()).files().add(file);
     }
     ShardContents kept = shard.contents();
     if (changed.inheritanceFlushed()) {
@@ -108,17 +110,13 @@ record ShardChanges(ClusterState state) {
     state.update(shard.with(kept.withFiles(files)).with(assignment));
   }
 
-  /**
-   * Returns the files that stay. A flush removes none, and then none need be fetched from memory.
-   */
-  private List<SortedFileRef> release(ShardState shard, List<SortedFileRef> removed) {
+  /** Returns the files that stay. A flush has the write history of those that were cleared. */
+  private List<SortedFileRef> release(ShardState shard, FilesChanged changed) {
     List<SortedFileRef> files = shard.contents().files();
-    if (removed.isEmpty()) {
-      return new ArrayList<>(files);
-    }
+
     var kept = new ArrayList<SortedFileRef>();
     for (SortedFileRef file : files) {
-      if (isAmong(file, removed)) {
+      if (file.cleared() ? changed.inheritanceFlushed() : isAmong(file, changed.removed())) {
         state.release(shard, file);
       } else {
         kept.add(file);

@@ -82,9 +82,35 @@ public record ShardContents(
         files.stream().map(it -> it.path().equals(path) ? it.withLocator(locator) : it).toList());
   }
 
+  /** Every reference of both. */
+  ShardContents plus(ShardContents other) {
+    return new ShardContents(
+        Stream.concat(files.stream(), other.files.stream()).toList(),
+        Stream.concat(bequests.stream(), other.bequests.stream()).toList(),
+        laterLoss(other));
+  }
+
+  private AssignmentEpoch laterLoss(ShardContents other) {
+    return new AssignmentEpoch(Math.max(filesLostThrough.value(), other.filesLostThrough.value()));
+  }
+
   ShardContents with(UnflushedWalRef latest) {
     return new ShardContents(
         files, Stream.concat(bequests.stream(), Stream.of(latest)).toList(), filesLostThrough);
+  }
+
+  /** With the rows of a range deleted from its files. */
+  ShardContents clearing(RowKeyRange range) {
+    var parts = new ArrayList<SortedFileRef>();
+    for (SortedFileRef file : files) {
+      file.range().minus(range).forEach(kept -> parts.add(file.withRange(kept)));
+      file.range().clippedTo(range).ifPresent(gone -> parts.add(file.withRange(gone).asCleared()));
+    }
+    return withFiles(parts);
+  }
+
+  ShardContents withoutClearedFiles() {
+    return withFiles(files.stream().filter(file -> !file.cleared()).toList());
   }
 
   /** What the child of a split inherits. */
@@ -108,16 +134,15 @@ public record ShardContents(
     upper.files.forEach(file -> join(joined, file));
     var bequeathed = new ArrayList<>(bequests);
     upper.bequests.forEach(bequest -> join(bequeathed, bequest));
-    return new ShardContents(
-        joined,
-        bequeathed,
-        new AssignmentEpoch(Math.max(filesLostThrough.value(), upper.filesLostThrough.value())));
+    return new ShardContents(joined, bequeathed, laterLoss(upper));
   }
 
   private static void join(List<SortedFileRef> files, SortedFileRef upper) {
     for (int i = 0; i < files.size(); i++) {
       SortedFileRef lower = files.get(i);
-      if (lower.path().equals(upper.path()) && lower.range().end().equals(upper.range().start())) {
+      if (lower.path().equals(upper.path())
+          && lower.cleared() == upper.cleared()
+          && lower.range().end().equals(upper.range().start())) {
         files.set(i, lower.withRange(new RowKeyRange(lower.range().start(), upper.range().end())));
         return;
       }

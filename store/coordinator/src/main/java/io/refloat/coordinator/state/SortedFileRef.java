@@ -7,11 +7,13 @@ import io.refloat.storage.Locator;
  *
  * @param locator as its last owner reported it, so that the next need not look the file up
  * @param givenUp it is lost, and an operator lets the next owner go on with what is left of it
+ * @param cleared its rows have been deleted. The next owner reads only its write history, so that
+ *     no retry brings one back, and lets go of it with its first flush
  */
 public record SortedFileRef(
-    String path, long bytes, RowKeyRange range, Locator locator, boolean givenUp) {
+    String path, long bytes, RowKeyRange range, Locator locator, boolean givenUp, boolean cleared) {
   public SortedFileRef(String path, long bytes, RowKeyRange range, Locator locator) {
-    this(path, bytes, range, locator, false);
+    this(path, bytes, range, locator, false, false);
   }
 
   public SortedFileRef(String path, long bytes, RowKeyRange range) {
@@ -19,14 +21,20 @@ public record SortedFileRef(
   }
 
   public SortedFileRef withRange(RowKeyRange other) {
-    return new SortedFileRef(path, bytes, other, locator, givenUp);
+    return other.equals(range)
+        ? this
+        : new SortedFileRef(path, bytes, other, locator, givenUp, cleared);
   }
 
   SortedFileRef withLocator(Locator other) {
-    return new SortedFileRef(path, bytes, range, other, givenUp);
+    return new SortedFileRef(path, bytes, range, other, givenUp, cleared);
   }
 
   SortedFileRef asGivenUp() {
-    return new SortedFileRef(path, bytes, range, locator, true);
+    return new SortedFileRef(path, bytes, range, locator, true, cleared);
+  }
+
+  SortedFileRef asCleared() {
+    return new SortedFileRef(path, bytes, range, locator, givenUp, true);
   }
 }

@@ -19,6 +19,8 @@ record TableChanges(ClusterState state) {
           case TableAltered altered -> alter(state.table(altered.table()), altered);
           case SchemaSpread(var id, var micros) ->
               spread(state.table(id), new ClusterInstant(micros, state.time().steps()));
+          case ClusterChange.TableHidden(var id) -> hide(state.table(id));
+          case ClusterChange.RowsCleared(var id, var range) -> clear(state.table(id), range);
           case TableRetired(var id) -> retire(state.table(id));
           case TableRemoved(var id) -> remove(state.table(id));
         };
@@ -68,8 +70,28 @@ record TableChanges(ClusterState state) {
     return table;
   }
 
-  private TableState retire(TableState table) {
+  private TableState clear(TableState table, RowKeyRange range) {
+    for (ShardState shard : state.shardsIn(table, range).toList()) {
+      if (!shard.isAtRest() || !shard.contents().bequests().isEmpty()) {
+        throw new IllegalStateException(
+            shard.id() + " may have rows that are in none of its files");
+      }
+      ShardContents cleared = shard.contents().clearing(range);
+      cleared.paths().forEach(state.files()::share);
+      cleared.files().forEach(table.files()::share);
+      shard.contents().files().forEach(file -> state.release(shard, file));
+      state.update(shard.with(cleared));
+    }
+    return table;
+  }
+
+  private static TableState hide(TableState table) {
     table.enter(TableState.Stage.DROPPING);
+    return table;
+  }
+
+  private TableState retire(TableState table) {
+    hide(table);
     table.shards().forEach(id -> state.update(state.shard(id).with(new TargetState.Discarded())));
     return table;
   }

@@ -141,7 +141,8 @@ class ClusterStateTest {
             image.garbage(),
             image.manifests(),
             image.deadLogs(),
-            image.directives());
+            image.directives(),
+            image.snapshots());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

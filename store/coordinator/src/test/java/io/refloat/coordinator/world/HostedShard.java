@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class HostedShard {
     range = StateWire.range(open.getRange());
     servesFrom = world.now() + open.getServeAfterMillis() * 1_000_000L;
     files = new ArrayList<>(open.getFilesList());
+    files.removeIf(SortedFile::getCleared);
     for (Bequest bequest : open.getBequestsList()) {
       deadLogs.stream()
           .filter(log -> log.getIncarnation() == bequest.getDeadIncarnation())
@@ -63,10 +65,14 @@ final class HostedShard {
       world.read(path).stream()
           .limit(stretch.getEndEntry())
           .skip(stretch.getFirstEntry())
-          .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(table, bounds))
+          .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(origin(), bounds))
           .filter(edit -> edit.counter() > bequest.getFlushedThrough())
           .forEach(unflushed::add);
     }
+  }
+
+  private long origin() {
+    return world.originOf.applyAsLong(table);
   }
 
   boolean isServing() {
@@ -79,8 +85,12 @@ final class HostedShard {
       world.expect(
           world.servers.stream().noneMatch(other -> other.mayAnswerFor(table, range)),
           "two servers answer for " + range);
-      var expected = world.acknowledged.stream().filter(edit -> edit.isIn(table, range)).toList();
-      List<Edit> found = Stream.concat(inFiles(), unflushed.stream()).toList();
+      Predicate<Edit> counts = edit -> !world.mayBeDeleted.test(edit.row());
+      var expected =
+          world.acknowledged.stream()
+              .filter(counts.and(edit -> edit.isIn(origin(), range)))
+              .toList();
+      List<Edit> found = Stream.concat(inFiles(), unflushed.stream()).filter(counts).toList();
       world.expect(
           found.size() == expected.size() && new HashSet<>(found).containsAll(expected),
           range + " has " + found.size() + " edits, but " + expected.size() + " were acknowledged");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardContents;
+import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
@@ -19,8 +21,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** All that is outside the coordinator, and what has gone wrong there. For one thread at a time. */
 public final class World {
@@ -29,6 +33,12 @@ public final class World {
 
   /** What storage says of its room. Nothing is refused for it. */
   public StorageSpace space = StorageSpace.AMPLE;
+
+  /** The table whose edits a table must have: its own, unless it was made of a snapshot. */
+  public LongUnaryOperator originOf = table -> table;
+
+  /** Rows that an operation may have deleted, so that a shard which opens need not have them. */
+  public Predicate<RowKey> mayBeDeleted = _ -> false;
 
   /** One acknowledged write. */
   record Edit(long table, RowKey row, long epoch, long counter) {
@@ -77,6 +87,27 @@ public final class World {
   public void fillLog(long incarnation, int entries) {
     var filler = new Edit(0, RowKey.UNBOUNDED, 0, 0);
     stored.put(StorageLayout.serverLog(incarnation), Collections.nCopies(entries, filler));
+  }
+
+  /** The row of each acknowledged write. */
+  public List<RowKey> acknowledgedRows() {
+    return acknowledged.stream().map(Edit::row).toList();
+  }
+
+  /** The row of each edit that the references lead to. */
+  public Stream<RowKey> rowsIn(ShardContents contents) {
+    Stream<Edit> filed =
+        contents.files().stream()
+            .filter(file -> !file.cleared())
+            .flatMap(
+                file -> read(file.path()).stream().filter(it -> it.isIn(it.table(), file.range())));
+    return Stream.concat(filed, contents.bequests().stream().flatMap(this::editsOf)).map(Edit::row);
+  }
+
+  private Stream<Edit> editsOf(UnflushedWalRef log) {
+    return read(log.log()).stream()
+        .filter(it -> it.epoch() == log.epoch().value() && it.counter() > log.flushedThrough())
+        .filter(it -> it.isIn(it.table(), log.range()));
   }
 
   public int acknowledgedWrites() {

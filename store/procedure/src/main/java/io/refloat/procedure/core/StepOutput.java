@@ -7,6 +7,7 @@ import io.refloat.procedure.Procedure;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Step;
 import io.refloat.procedure.state.EngineState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
   @Override
   public S state() {
     return ledger.state();
+  }
+
+  @Override
+  public Duration clock() {
+    return Duration.ofNanos(ledger.clock());
   }
 
   @Override

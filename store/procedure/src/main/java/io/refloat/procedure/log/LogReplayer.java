@@ -40,7 +40,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   public LogReplayer(ProcedureStore<S, C, E> archive, IntConsumer onRecords) {
     this.archive = archive;
     this.onRecords = onRecords;
-    Snapshot<S, C, E> snapshot =
+    EngineSnapshot<S, C, E> snapshot =
         archive.newestAfter(ProcedureLogPosition.START).orElseGet(archive::empty);
     this.ledger = snapshot.ledger();
     this.position = snapshot.position();
@@ -91,7 +91,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
 
   /** Takes the place of a snapshot that is ahead, if there is one. */
   public boolean skipToSnapshot() {
-    Snapshot<S, C, E> snapshot = archive.newestAfter(position).orElse(null);
+    EngineSnapshot<S, C, E> snapshot = archive.newestAfter(position).orElse(null);
     if (snapshot == null) {
       return false;
     }

@@ -79,12 +79,12 @@ public record ProcedureStore<S, C, E>(
         .forEach(generation -> storage.delete(layout.log(generation)));
   }
 
-  Snapshot<S, C, E> empty() {
-    return new Snapshot<>(ProcedureLogPosition.START, new EngineState<>(domain, retention));
+  EngineSnapshot<S, C, E> empty() {
+    return new EngineSnapshot<>(ProcedureLogPosition.START, new EngineState<>(domain, retention));
   }
 
   /** The newest snapshot past {@code position} that is not damaged. */
-  Optional<Snapshot<S, C, E>> newestAfter(ProcedureLogPosition position) {
+  Optional<EngineSnapshot<S, C, E>> newestAfter(ProcedureLogPosition position) {
     var indexes = new ArrayDeque<>(layout.snapshots(storage));
     while (!indexes.isEmpty() && indexes.getLast() > position.index()) {
       long index = indexes.removeLast();
@@ -104,7 +104,7 @@ public record ProcedureStore<S, C, E>(
     return Optional.empty();
   }
 
-  private Snapshot<S, C, E> readSnapshot(long index) throws IOException {
+  private EngineSnapshot<S, C, E> readSnapshot(long index) throws IOException {
     var blocks = new ChecksummedBlocks.Input(storage.openFile(layout.snapshot(index)), environment);
     var header = new DataInputStream(blocks);
     int version = header.readInt();
@@ -117,6 +117,6 @@ public record ProcedureStore<S, C, E>(
     if (position.index() != index) {
       throw new IOException("it is the snapshot of index " + position.index());
     }
-    return new Snapshot<>(position, EngineSnapshotFormat.read(domain, retention, blocks));
+    return new EngineSnapshot<>(position, EngineSnapshotFormat.read(domain, retention, blocks));
   }
 }

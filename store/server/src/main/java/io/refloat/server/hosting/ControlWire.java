@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** Between the messages of {@code control.proto} and the server's own types. */
 public final class ControlWire {
@@ -47,10 +48,11 @@ public final class ControlWire {
         open.getTableId(),
         new Epoch(command.getEpoch()),
         range,
-        decodeFiles(open, false),
+        decodeFiles(open, it -> !it.getGivenUp() && !it.getCleared()),
         open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
         open.getFilesLostThroughEpoch(),
-        decodeFiles(open, true),
+        decodeFiles(open, it -> it.getGivenUp() && !it.getCleared()),
+        decodeFiles(open, it -> !it.getGivenUp() && it.getCleared()),
         arrivedNanos + wait.toNanos());
   }
 
@@ -103,11 +105,8 @@ public final class ControlWire {
     return encoded.build();
   }
 
-  private static List<FileRef> decodeFiles(Open open, boolean givenUp) {
-    return open.getFilesList().stream()
-        .filter(file -> file.getGivenUp() == givenUp)
-        .map(ControlWire::decodeFile)
-        .toList();
+  private static List<FileRef> decodeFiles(Open open, Predicate<SortedFile> wanted) {
+    return open.getFilesList().stream().filter(wanted).map(ControlWire::decodeFile).toList();
   }
 
   private static FileRef decodeFile(SortedFile file) {

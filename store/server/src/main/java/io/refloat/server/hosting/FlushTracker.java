@@ -44,7 +44,8 @@ public final class FlushTracker {
   }
 
   FlushTracker(ShardAssignment assignment, Environment environment) {
-    hasBequests = !assignment.bequests().isEmpty();
+    // Like a dead log, a cleared file takes up room until the first flush.
+    hasBequests = !assignment.bequests().isEmpty() || !assignment.cleared().isEmpty();
     this.environment = environment;
     backlog = new UnflushedWalBytes(environment);
     openedNanos = environment.nanos();

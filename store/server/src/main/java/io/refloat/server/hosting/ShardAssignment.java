@@ -20,6 +20,7 @@ record ShardAssignment(
     List<UnflushedEdits> bequests,
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
+    List<FileRef> cleared,
     long serveFromNanos) {
 
   /** For a shard that has been loaded, and so will outlive the files and logs that it came from. */
@@ -32,6 +33,7 @@ record ShardAssignment(
         List.of(),
         List.of(),
         filesLostThroughEpoch,
+        List.of(),
         List.of(),
         serveFromNanos);
   }

@@ -155,6 +155,7 @@ public final class ShardOpener {
             replayMemoryBytes,
             given.filesLostThroughEpoch(),
             given.givenUp(),
+            given.cleared(),
             storageIsFull ? Optional.of(rebuilt) : Optional.empty());
     try {
       shard.load(

@@ -147,7 +147,7 @@ final class Extras implements AutoCloseable {
     if (gone > 0) {
       run.violations().add("%s cost %d servers their shards, with no fault".formatted(extra, gone));
     }
-    stage.admin().run(OperationRequest.dropTable(table));
+    stage.admin().run(OperationRequest.dropTable(table).purging());
     return flood.checked();
   }
 

@@ -288,11 +288,12 @@ public final class SimulatedRun {
     watchdog.checkAtRest(PROGRESS_WITHIN);
   }
 
-  private void dropEverythingAndAwaitTheSweep() throws InterruptedException {
+  void dropEverythingAndAwaitTheSweep() throws InterruptedException {
     Admin admin = client.admin();
     for (TableInfo table : admin.tables()) {
       admin.run(OperationRequest.dropTable(table.name()).withDeadline(PROGRESS_WITHIN));
     }
+    admin.snapshots().forEach(it -> admin.run(OperationRequest.deleteSnapshot(it.getName())));
     long start = driver.nanos();
     for (Set<String> left = watchdog.strays(); !left.isEmpty(); left = watchdog.strays()) {
       if (driver.since(start).compareTo(SWEPT_WITHIN) > 0) {

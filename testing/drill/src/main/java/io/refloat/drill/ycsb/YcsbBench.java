@@ -6,6 +6,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
+import io.refloat.drill.Drill.Findings;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.bench.CpuTime;
 import io.refloat.environment.AddOns;
@@ -116,7 +117,7 @@ public final class YcsbBench implements Drill {
       try {
         loadAndRun(run, jars, commonProperties(coordinators, table));
       } finally {
-        client.admin().run(OperationRequest.dropTable(table));
+        client.admin().run(OperationRequest.dropTable(table).purging());
       }
       return new Findings(
           writes, new Figures(plan.records(), plan.threads(), shards, verifiedReads, calls, costs));

@@ -39,6 +39,9 @@ abstract class OperationCommand extends ClientCommand {
     return List.of();
   }
 
+  /** Called if the operation was awaited, and has completed. */
+  void completed(Admin admin, long id) {}
+
   @Override
   protected final void run(RefloatClient client) throws IOException {
     OperationRequest request =
@@ -48,6 +51,7 @@ abstract class OperationCommand extends ClientCommand {
       output().result(Map.of("id", id), () -> Long.toString(id));
     } else {
       Waiting.until(Operation.State.COMPLETED, client.admin(), id, output());
+      completed(client.admin(), id);
     }
     notes().forEach(output()::note);
   }

@@ -14,6 +14,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.TableInfo;
+import io.refloat.protocol.admin.SnapshotSummary;
 import io.refloat.protocol.table.Granularity;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,17 +23,23 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code refloat table}. */
 @Command(
     name = "table",
-    description = "Create, list, alter, flush, compact and drop tables.",
+    description = "Create, list, alter, clone, restore, empty and drop tables.",
     footer = "refloat table create metrics --family m --shards 16",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.ListAll.class,
       TableCommand.Alter.class,
       TableCommand.Drop.class,
+      TableCommand.Undrop.class,
+      RowDeletionCommands.Truncate.class,
+      RowDeletionCommands.DeleteRange.class,
+      SnapshotCommand.Clone.class,
+      SnapshotCommand.Restore.class,
       TableCommand.Flush.class,
       TableCommand.Compact.class,
       TableCommand.Hold.class
@@ -135,7 +142,10 @@ public final class TableCommand {
       name = "alter",
       description = "Add or drop families, or change their limits, while the table serves.",
       footer = "refloat table alter metrics --family m,age=7d --drop-family tags --yes")
-  static final class Alter extends SubmittingCommand {
+  static final class Alter extends UndoableCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table;
+
     @Option(
         names = {"--family", "--add-family"},
         paramLabel = FamilyText.LABEL,
@@ -146,18 +156,21 @@ public final class TableCommand {
     @Option(names = "--drop-family", paramLabel = "F", description = "Delete it and its cells.")
     private List<String> drop = new ArrayList<>();
 
-    @Option(
-        names = "--yes",
-        description =
-            "Confirm that cells are to be deleted, by a drop or a lower limit. Without it, the command says which would be.")
-    private boolean confirmed;
+    @Override
+    OperationRequest deletion() {
+      return OperationRequest.changeFamilies(
+          table, set.stream().map(FamilyText::parseChange).toList(), drop);
+    }
+
+    /** It is refused if cells would go, with a message that says which. */
+    @Override
+    OperationRequest unconfirmed() {
+      return deletion().keepingCells();
+    }
 
     @Override
-    OperationRequest request(String table, Admin admin) {
-      OperationRequest alter =
-          OperationRequest.changeFamilies(
-              table, set.stream().map(FamilyText::parseChange).toList(), drop);
-      return confirmed ? alter : alter.keepingCells();
+    String nothingKept() {
+      return "No snapshot is kept by which to undo this.";
     }
 
     @Override
@@ -170,16 +183,35 @@ public final class TableCommand {
       name = "drop",
       description = "Delete a table and all that is in it.",
       footer = "refloat table drop metrics --yes")
-  static final class Drop extends SubmittingCommand {
-    @Option(names = "--yes", description = "Confirm that the data is to be deleted.")
-    private boolean confirmed;
+  static final class Drop extends UndoableCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table;
 
     @Override
-    OperationRequest request(String table, Admin admin) {
-      if (!confirmed) {
-        throw new CommandFailure("dropping a table deletes its data for good; confirm with --yes");
-      }
+    OperationRequest deletion() {
       return OperationRequest.dropTable(table);
+    }
+
+    @Override
+    OperationRequest unconfirmed() {
+      throw new CommandFailure("dropping a table deletes its data; confirm with --yes");
+    }
+
+    @Override
+    String undoCommand(SnapshotSummary kept) {
+      return "refloat table undrop " + kept.getTable();
+    }
+  }
+
+  @Command(
+      name = "undrop",
+      description =
+          "Bring back a table that was dropped within the last day, with every acknowledged write.",
+      footer = "refloat table undrop metrics")
+  static final class Undrop extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.undropTable(table);
     }
   }
 

@@ -1,0 +1,190 @@
+package io.refloat.coordinator.format;
+
+import com.google.protobuf.ByteString;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardContents;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotHead;
+import io.refloat.coordinator.state.SnapshotPart;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.environment.ClusterInstant;
+import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.snapshot.StoredRowsCleared;
+import io.refloat.protocol.snapshot.StoredSnapshotChange;
+import io.refloat.protocol.snapshot.StoredSnapshotHead;
+import io.refloat.protocol.snapshot.StoredSnapshotPart;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The stored form of a snapshot, and of the changes to one. */
+public final class SnapshotCodec {
+  private SnapshotCodec() {}
+
+  public static StoredSnapshotHead encode(SnapshotHead head) {
+    return StoredSnapshotHead.newBuilder()
+        .setName(head.name())
+        .setSchema(StateWire.schema(head.schema()))
+        .setRange(StateWire.range(head.range()))
+        .setTakenMicros(head.takenAt().micros())
+        .setSteps(TimeWire.encode(head.takenAt().steps()))
+        .setCreatedMicros(head.createdMicros())
+        .setOrigin(head.origin())
+        .setClockMillis(head.clock().toMillis())
+        .build();
+  }
+
+  public static StoredSnapshotPart encode(SnapshotPart part) {
+    var stored =
+        StoredSnapshotPart.newBuilder()
+            .setRange(StateWire.range(part.range()))
+            .setFilesLostThroughEpoch(part.contents().filesLostThrough().value());
+    for (SortedFileRef file : part.contents().files()) {
+      var added =
+          stored
+              .addFilesBuilder()
+              .setPath(file.path())
+              .setBytes(file.bytes())
+              .setLocator(ByteString.copyFrom(file.locator().toBytes()))
+              .setGivenUp(file.givenUp());
+      if (!file.range().equals(part.range())) {
+        added.setRange(StateWire.range(file.range()));
+      }
+    }
+    for (UnflushedWalRef edits : part.contents().bequests()) {
+      stored
+          .addUnflushedBuilder()
+          .setEdits(StateWire.bequest(edits, part.range()))
+          .setBytes(edits.bytes());
+    }
+    return stored.build();
+  }
+
+  static byte[] encode(ClusterChange.OfSnapshot change) {
+    var stored = StoredSnapshotChange.newBuilder().setSnapshot(change.snapshot());
+    switch (change) {
+      case ClusterChange.SnapshotBegun(var head) -> stored.setBegun(encode(head));
+      case ClusterChange.SnapshotExtended(_, var end) ->
+          stored.setExtendedTo(ByteString.copyFrom(end.bytes()));
+      case ClusterChange.SnapshotImported(_, var parts, var epoch) ->
+          stored
+              .getImportedBuilder()
+              .setLatestEpoch(epoch.value())
+              .addAllParts(parts.stream().map(SnapshotCodec::encode).toList());
+      case ClusterChange.SnapshotDamaged(_, var files) ->
+          stored.getDamagedBuilder().addAllPaths(files);
+      case ClusterChange.SnapshotDeleted _ -> stored.setDeleted(true);
+      case ClusterChange.SnapshotCloned(_, var table, var age) ->
+          age.ifPresent(stored.getClonedBuilder().setTable(table)::setMaxAgeMicros);
+      case ClusterChange.SnapshotRestored(_, var age) ->
+          age.ifPresent(stored.getRestoredBuilder()::setMaxAgeMicros);
+    }
+    return stored.build().toByteArray();
+  }
+
+  static byte[] encode(ClusterChange.RowsCleared change) {
+    return StoredRowsCleared.newBuilder()
+        .setTableId(change.table().value())
+        .setRange(StateWire.range(change.range()))
+        .build()
+        .toByteArray();
+  }
+
+  public static SnapshotHead decode(StoredSnapshotHead stored) {
+    if (stored.getOrigin() == SnapshotOrigin.UNRECOGNIZED) {
+      throw StateDecoder.unknown("origin of a snapshot", stored.getOriginValue());
+    }
+    return new SnapshotHead(
+        stored.getName(),
+        StateWire.schema(stored.getSchema()),
+        StateWire.range(stored.getRange()),
+        new ClusterInstant(stored.getTakenMicros(), TimeWire.decode(stored.getSteps())),
+        stored.getCreatedMicros(),
+        stored.getOrigin(),
+        Duration.ofMillis(stored.getClockMillis()));
+  }
+
+  public static SnapshotPart decode(StoredSnapshotPart stored) {
+    RowKeyRange range = StateWire.range(stored.getRange());
+    return new SnapshotPart(
+        range,
+        new ShardContents(
+            stored.getFilesList().stream().map(it -> file(it, range)).toList(),
+            stored.getUnflushedList().stream().map(it -> unflushed(it, range)).toList(),
+            new AssignmentEpoch(stored.getFilesLostThroughEpoch())));
+  }
+
+  private static SortedFileRef file(SortedFile file, RowKeyRange whole) {
+    return new SortedFileRef(
+        file.getPath(),
+        file.getBytes(),
+        file.hasRange() ? StateWire.range(file.getRange()) : whole,
+        StateWire.locator(file.getLocator()),
+        file.getGivenUp(),
+        false);
+  }
+
+  private static UnflushedWalRef unflushed(StoredSnapshotPart.Unflushed stored, RowKeyRange whole) {
+    Bequest edits = stored.getEdits();
+    return new UnflushedWalRef(
+        new IncarnationId(edits.getDeadIncarnation()),
+        new AssignmentEpoch(edits.getEpoch()),
+        edits.hasRange() ? StateWire.range(edits.getRange()) : whole,
+        edits.getFlushedThrough(),
+        stored.getBytes());
+  }
+
+  static ClusterChange change(StateDecoder in) {
+    StoredSnapshotChange stored = in.message(StoredSnapshotChange.parser());
+    String name = stored.getSnapshot();
+    return switch (stored.getKindCase()) {
+      case BEGUN -> new ClusterChange.SnapshotBegun(decode(stored.getBegun()));
+      case EXTENDED_TO ->
+          new ClusterChange.SnapshotExtended(name, StateWire.key(stored.getExtendedTo()));
+      case IMPORTED ->
+          new ClusterChange.SnapshotImported(
+              name,
+              stored.getImported().getPartsList().stream().map(SnapshotCodec::decode).toList(),
+              new AssignmentEpoch(stored.getImported().getLatestEpoch()));
+      case DAMAGED ->
+          new ClusterChange.SnapshotDamaged(name, List.copyOf(stored.getDamaged().getPathsList()));
+      case DELETED -> new ClusterChange.SnapshotDeleted(name);
+      case CLONED ->
+          new ClusterChange.SnapshotCloned(
+              name, stored.getCloned().getTable(), age(stored.getCloned()));
+      case RESTORED -> new ClusterChange.SnapshotRestored(name, age(stored.getRestored()));
+      case KIND_NOT_SET -> throw StateDecoder.unknown("change of a snapshot", 0);
+    };
+  }
+
+  private static Optional<Long> age(StoredSnapshotChange.Cloned stored) {
+    return stored.hasMaxAgeMicros() ? Optional.of(stored.getMaxAgeMicros()) : Optional.empty();
+  }
+
+  static ClusterChange rowsCleared(StateDecoder in) {
+    StoredRowsCleared stored = in.message(StoredRowsCleared.parser());
+    return new ClusterChange.RowsCleared(
+        new TableId(stored.getTableId()), StateWire.range(stored.getRange()));
+  }
+
+  /** A message for each part, so that no large snapshot is ever in memory twice. */
+  static void write(StateEncoder out, Snapshot snapshot) {
+    out.bytes(encode(snapshot.head()).toByteArray())
+        .list(snapshot.parts(), (_, part) -> out.bytes(encode(part).toByteArray()))
+        .number(snapshot.latestEpoch().value());
+  }
+
+  static Snapshot read(StateDecoder in) {
+    return Snapshot.empty(decode(in.message(StoredSnapshotHead.parser())))
+        .plus(in.list(_ -> decode(in.message(StoredSnapshotPart.parser()))), in.epoch());
+  }
+}

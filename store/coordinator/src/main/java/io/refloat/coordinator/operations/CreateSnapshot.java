@@ -1,0 +1,110 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SnapshotRegistry;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Takes a snapshot of a table while it serves, and copies nothing. The snapshot has whole rows, and
+ * every write that was acknowledged before it began.
+ *
+ * @param reached how far it has come, for operators
+ */
+public record CreateSnapshot(String table, String name, RowKey reached)
+    implements SnapshotOperation {
+  public CreateSnapshot(String table, String name) {
+    this(table, name, RowKey.UNBOUNDED);
+  }
+
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return List.of(Locks.maintenance(table), Locks.snapshot(name).exclusive());
+  }
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step("begin the snapshot", this::begin, step -> new SnapshotSteps(step, name).discard())
+        .step("flush each shard and share its files", this::advance, this::withdraw)
+        .commit("finish", step -> step.remember(new CreateSnapshot(table, name)).done());
+  }
+
+  private Next begin(Step<ClusterState, ClusterChange, Effect> step) {
+    return new SnapshotSteps(step, name)
+        .begin(tableIn(step.state()), RowKeyRange.ALL, SnapshotOrigin.OPERATOR)
+        .done();
+  }
+
+  /** Its locks do not keep other snapshots from taking the room that the check saw. */
+  private Next advance(Step<ClusterState, ClusterChange, Effect> step) {
+    if (step.state().snapshots().room() < 0) {
+      return step.fail(noRoom());
+    }
+    return new SnapshotSteps(step, name)
+        .walk(
+            walk -> {
+              Optional<ShardState> next = walk.maintain(false);
+              next.map(it -> new CreateSnapshot(table, name, it.range().start()))
+                  .filter(it -> !equals(it))
+                  .ifPresent(step::remember);
+              return next;
+            });
+  }
+
+  private Next withdraw(Step<ClusterState, ClusterChange, Effect> step) {
+    return new SnapshotSteps(step, name).withdraw(tableIn(step.state())).done();
+  }
+
+  private TableState tableIn(ClusterState state) {
+    return state.tableNamed(table).orElseThrow();
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.unlessTableExists(state, table)
+        .or(
+            () ->
+                Refusal.when(
+                    state.snapshots().named(name).isPresent(),
+                    Refusal.Kind.ALREADY_EXISTS,
+                    "snapshot '" + name + "' already exists"))
+        .or(() -> tooLarge(state, tableIn(state)));
+  }
+
+  private static Optional<Refusal> tooLarge(ClusterState state, TableState table) {
+    long weight = table.shards().size() + table.files().references();
+    return Refusal.when(weight > state.snapshots().room(), Refusal.Kind.INVALID, noRoom());
+  }
+
+  private static String noRoom() {
+    return "snapshots may refer to at most %d shards and files in all; delete some"
+        .formatted(SnapshotRegistry.MOST_WEIGHT);
+  }
+
+  @Override
+  public String kind() {
+    return "create_snapshot";
+  }
+
+  @Override
+  public String description() {
+    return "snapshot "
+        + table
+        + " as "
+        + name
+        + (reached.isUnbounded() ? "" : ", done up to " + reached);
+  }
+}

@@ -1,0 +1,195 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Replaces a range of a table's rows by those of a snapshot, or by none: a restore, a range delete
+ * or a truncate. Only references to files change, so it costs about as much as a split.
+ *
+ * @param table for a restore, this and the range are the snapshot's, and are found by the check
+ * @param snapshot empty if the rows are deleted
+ * @param undoable whether the rows that it replaces are kept as a snapshot
+ * @param flushedBelow how far the flush has come
+ */
+public record ReplaceRows(
+    String table,
+    RowKeyRange range,
+    String snapshot,
+    CloneOptions options,
+    boolean undoable,
+    RowKey flushedBelow)
+    implements SnapshotOperation {
+  /** With all keys for a range, it truncates the table. */
+  public static ReplaceRows delete(String table, RowKeyRange range, boolean undoable) {
+    return new ReplaceRows(table, range, "", CloneOptions.NONE, undoable, range.start());
+  }
+
+  /** Puts a snapshot in the place of its table, or of as much of that as it covers. */
+  public static ReplaceRows restore(String snapshot, CloneOptions options, boolean undoable) {
+    return new ReplaceRows("", RowKeyRange.ALL, snapshot, options, undoable, RowKey.UNBOUNDED);
+  }
+
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    Lock whole = Locks.table(sourceIn(state).map(Snapshot::table).orElse(table)).exclusive();
+    return snapshot.isEmpty() ? List.of(whole) : List.of(whole, Locks.snapshot(snapshot).shared());
+  }
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::findRows, Step::done)
+        .step("flush the shards", this::flush, this::withdraw)
+        .step("close the shards", this::close, this::open)
+        .commit("replace their files", this::replace)
+        .then("open the shards", this::open);
+  }
+
+  private Next findRows(Step<ClusterState, ClusterChange, Effect> step) {
+    sourceIn(step.state())
+        .map(Snapshot::head)
+        .map(
+            it ->
+                new ReplaceRows(
+                    it.schema().name(),
+                    it.range(),
+                    snapshot,
+                    options,
+                    undoable,
+                    it.range().start()))
+        .ifPresent(step::remember);
+    return check(step);
+  }
+
+  private Next flush(Step<ClusterState, ClusterChange, Effect> step) {
+    Optional<ShardState> next = walk(step).flatMap(ShardWalk::flushThoseThatServe);
+    RowKey reached = next.flatMap(it -> it.range().clippedTo(range)).orElse(range).start();
+    if (!reached.equals(flushedBelow)) {
+      step.remember(new ReplaceRows(table, range, snapshot, options, undoable, reached));
+    }
+    return next.map(it -> step.waitFor(it.id())).orElseGet(step::done);
+  }
+
+  private Next withdraw(Step<ClusterState, ClusterChange, Effect> step) {
+    walk(step).ifPresent(ShardWalk::withdraw);
+    return step.done();
+  }
+
+  private Optional<ShardWalk> walk(Step<ClusterState, ClusterChange, Effect> step) {
+    var left = new RowKeyRange(flushedBelow, range.end());
+    return step.state().tableNamed(table).map(it -> new ShardWalk(step, it, left, ShardWalk.BRISK));
+  }
+
+  /**
+   * Rows can be cut out of files, but not out of a dead server's log: the outcomes of their writes
+   * would go too, and a retry would bring one back.
+   */
+  private Next close(Step<ClusterState, ClusterChange, Effect> step) {
+    List<ShardState> shards = shardsIn(step.state());
+    if (keepsTable(step.state()) && shards.stream().anyMatch(ReplaceRows::hasEditsInDeadLog)) {
+      return step.fail("the server of one of the shards died; try again once it serves");
+    }
+    return ShardSteps.closeMany(step, shards);
+  }
+
+  private static boolean hasEditsInDeadLog(ShardState shard) {
+    return shard.phase() == Assignment.Phase.RECOVERING || !shard.contents().bequests().isEmpty();
+  }
+
+  private Next replace(Step<ClusterState, ClusterChange, Effect> step) {
+    Optional<TableState> old = step.state().tableNamed(table);
+    if (undoable) {
+      old.ifPresent(it -> SnapshotSteps.forUndo(step).take(it, range, origin()));
+    }
+    if (keepsTable(step.state())) {
+      old.ifPresent(it -> step.change(new ClusterChange.RowsCleared(it.id(), range)));
+    }
+    if (!snapshot.isEmpty()) {
+      step.change(new ClusterChange.SnapshotRestored(snapshot, options.maxAgeMicros()));
+    }
+    // Other tables may have taken the room meanwhile.
+    return check(step);
+  }
+
+  private Next open(Step<ClusterState, ClusterChange, Effect> step) {
+    return ShardSteps.openMany(step, shardsIn(step.state()));
+  }
+
+  /** None, if a dropped table is restored. */
+  private List<ShardState> shardsIn(ClusterState state) {
+    return state.tableNamed(table).map(it -> state.shardsIn(it, range).toList()).orElse(List.of());
+  }
+
+  /** A whole snapshot brings its own families and shards, and so becomes a table with a new id. */
+  private boolean keepsTable(ClusterState state) {
+    return sourceIn(state).filter(it -> it.head().isOfWholeTable()).isEmpty();
+  }
+
+  private Optional<Snapshot> sourceIn(ClusterState state) {
+    return state.snapshots().named(snapshot);
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return snapshot.isEmpty()
+        ? Refusal.unlessTableExists(state, table)
+        : options.refusal(state, snapshot).or(() -> misfit(state, sourceIn(state).orElseThrow()));
+  }
+
+  private Optional<Refusal> misfit(ClusterState state, Snapshot source) {
+    if (source.head().isOfWholeTable()) {
+      return CreateTable.tooLarge(state, source, source.table());
+    }
+    TableId origin = source.head().schema().table();
+    return Refusal.when(
+        options.maxAgeMicros().isPresent()
+            || state.tableNamed(source.table()).filter(it -> it.id().equals(origin)).isEmpty(),
+        Refusal.Kind.INVALID,
+        "snapshot '%s' has only a range of rows, which fits only the very table that it came from, with its present limits; clone it instead"
+            .formatted(snapshot));
+  }
+
+  private SnapshotOrigin origin() {
+    if (!snapshot.isEmpty()) {
+      return SnapshotOrigin.RESTORE;
+    }
+    return range.equals(RowKeyRange.ALL) ? SnapshotOrigin.TRUNCATE : SnapshotOrigin.DELETE_RANGE;
+  }
+
+  @Override
+  public String kind() {
+    return switch (origin()) {
+      case RESTORE -> "restore_snapshot";
+      case TRUNCATE -> "truncate_table";
+      default -> "delete_range";
+    };
+  }
+
+  @Override
+  public String description() {
+    String what =
+        switch (origin()) {
+          case RESTORE ->
+              "restore " + (table.isEmpty() ? "" : table + " from ") + "snapshot " + snapshot;
+          case TRUNCATE -> "truncate " + table;
+          default -> "delete " + range + " of " + table;
+        };
+    return what + (flushedBelow.equals(range.start()) ? "" : ", flushed up to " + flushedBelow);
+  }
+}

@@ -1,0 +1,90 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TargetState;
+import io.refloat.procedure.Step;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Goes through a range of a table in order of key, a few shards for each server at a time. It locks
+ * no shard: a split, merge or move simply replaces its goal, and it asks again when that has ended.
+ *
+ * <p>Each method returns the first shard that is not done, if any. The caller records its first
+ * key, and waits only for that one, so that a run for each shard is not needed.
+ *
+ * @param left the keys that are not done
+ */
+record ShardWalk(
+    Step<ClusterState, ClusterChange, Effect> step,
+    TableState table,
+    RowKeyRange left,
+    int shardsPerServer) {
+  /** For a walk that somebody waits for. With fewer, idle shards would wait for round trips. */
+  static final int BRISK = 32;
+
+  /** Flushes the shards while they serve, and perhaps compacts them. */
+  Optional<ShardState> maintain(boolean compact) {
+    return maintain(compact, _ -> false);
+  }
+
+  /**
+   * Passes over a closed shard, which may never open again, and whose record names all its edits.
+   */
+  Optional<ShardState> flushThoseThatServe() {
+    return maintain(false, shard -> shard.phase() == Assignment.Phase.CLOSED);
+  }
+
+  /** Only for whoever has locked the whole table. */
+  Optional<ShardState> close() {
+    List<ShardState> window = pass(it -> !it.goal().isServing() && it.isAtRest());
+    window.forEach(shard -> ShardSteps.want(step, shard, new TargetState.Closed()));
+    return window.stream().findFirst();
+  }
+
+  /** What has been flushed or compacted stays so, which no reader can tell. */
+  void withdraw() {
+    step.state().shardsIn(table, left).forEach(this::release);
+  }
+
+  private Optional<ShardState> maintain(boolean compact, Predicate<ShardState> excused) {
+    var done = new TargetState.Maintained(step.id().value());
+    List<ShardState> window = pass(excused.or(shard -> shard.goal().equals(done)));
+    window.stream()
+        .filter(shard -> shard.goal() instanceof TargetState.Open)
+        .forEach(
+            it -> ShardSteps.want(step, it, new TargetState.Maintain(done.request(), compact)));
+    return window.stream().findFirst();
+  }
+
+  /** Passes the shards that are done, and returns those to work on next. */
+  private List<ShardState> pass(Predicate<ShardState> isDone) {
+    int width = shardsPerServer * Math.max(table.servers().size(), 1);
+    var window = new ArrayList<ShardState>();
+    Iterator<ShardState> shards = step.state().shardsIn(table, left).iterator();
+    while (window.size() < width && shards.hasNext()) {
+      ShardState shard = shards.next();
+      if (window.isEmpty() && isDone.test(shard)) {
+        release(shard);
+      } else {
+        window.add(shard);
+      }
+    }
+    return window;
+  }
+
+  private void release(ShardState shard) {
+    if (shard.goal().isMaintenance()) {
+      ShardSteps.want(step, shard, new TargetState.Open());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SnapshotHead;
+import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.ClusterInstant;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.UndoNames;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * How a procedure takes a snapshot. One for undo may be deleted at any moment, to make room, and
+ * the procedure then goes on without it.
+ */
+record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name) {
+  /** For the snapshot by which the running procedure can be undone. */
+  static SnapshotSteps forUndo(Step<ClusterState, ClusterChange, Effect> step) {
+    return new SnapshotSteps(step, UndoNames.of(step.id().value()));
+  }
+
+  Step<ClusterState, ClusterChange, Effect> begin(
+      TableState table, RowKeyRange range, SnapshotOrigin origin) {
+    TimeRecord time = step.state().time();
+    var now = new ClusterInstant(time.runningMicros() + time.steps().shiftMicros(), time.steps());
+    return step.change(
+        new ClusterChange.SnapshotBegun(
+            new SnapshotHead(
+                name,
+                table.schema(),
+                range,
+                now,
+                step.wallMicros(),
+                origin,
+                step.clock().truncatedTo(ChronoUnit.MILLIS))));
+  }
+
+  /** Takes all of a range at once. Its shards must be at rest. */
+  void take(TableState table, RowKeyRange range, SnapshotOrigin origin) {
+    begin(table, range, origin).change(new ClusterChange.SnapshotExtended(name, range.end()));
+  }
+
+  /** Takes each shard as {@code advance} passes it, until the snapshot is complete or gone. */
+  Next walk(Function<ShardWalk, Optional<ShardState>> advance) {
+    Snapshot snapshot = step.state().snapshots().named(name).orElse(null);
+    if (snapshot == null) {
+      return step.done();
+    }
+    TableState table = step.state().table(snapshot.head().schema().table());
+    var left = new RowKeyRange(snapshot.reached(), RowKey.UNBOUNDED);
+    ShardState next = advance.apply(new ShardWalk(step, table, left, ShardWalk.BRISK)).orElse(null);
+    if (next == null) {
+      return step.change(new ClusterChange.SnapshotExtended(name, left.end())).done();
+    }
+    if (next.range().start().compareTo(left.start()) > 0) {
+      step.change(new ClusterChange.SnapshotExtended(name, next.range().start()));
+    }
+    return step.waitForAny(List.of(next.id(), snapshot.head()));
+  }
+
+  /** Takes back the flushes that a walk which did not come to its end has asked for. */
+  Step<ClusterState, ClusterChange, Effect> withdraw(TableState table) {
+    new ShardWalk(step, table, RowKeyRange.ALL, ShardWalk.BRISK).withdraw();
+    return step;
+  }
+
+  /** The undo of {@link #begin}. */
+  Next discard() {
+    step.state()
+        .snapshots()
+        .named(name)
+        .ifPresent(_ -> step.change(new ClusterChange.SnapshotDeleted(name)));
+    return step.done();
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A snapshot without its parts.
+ *
+ * @param schema exactly the table's, since cells name their family and its limits by number
+ * @param range all keys, unless a range delete left it
+ * @param takenAt no later than its beginning. A clone's limits on age can be raised as of then
+ * @param createdMicros the wall clock, for display
+ * @param clock that of the procedure engine, which no wrong wall clock can hasten
+ */
+public record SnapshotHead(
+    String name,
+    TableDescriptor schema,
+    RowKeyRange range,
+    ClusterInstant takenAt,
+    long createdMicros,
+    SnapshotOrigin origin,
+    Duration clock) {
+  /** For how long an operation can be undone. */
+  public static final Duration UNDO_PERIOD = Duration.ofDays(1);
+
+  /** Whether it is kept only so that an operation can be undone, and may be deleted unasked. */
+  public boolean isForUndo() {
+    return origin != SnapshotOrigin.OPERATOR;
+  }
+
+  public boolean isOfWholeTable() {
+    return range.equals(RowKeyRange.ALL);
+  }
+
+  /** What is left of the {@link #UNDO_PERIOD} when the engine's clock says {@code now}. */
+  public Duration timeLeft(Duration now) {
+    return clock.plus(UNDO_PERIOD).minus(now);
+  }
+
+  /**
+   * The schema of a table that is made of it. Shorter limits on age are raised to the given one.
+   */
+  TableDescriptor schemaOf(TableId id, String table, Optional<Long> maxAgeMicros) {
+    var same =
+        new TableDescriptor(
+            id,
+            table,
+            schema.version(),
+            schema.families(),
+            schema.lastFamilyId(),
+            schema.granularity());
+    return maxAgeMicros
+        .map(age -> same.altered(raisedTo(age), List.of()).spreadBy(takenAt))
+        .orElse(same);
+  }
+
+  private List<FamilyDescriptor> raisedTo(long age) {
+    return schema.families().stream()
+        .filter(it -> it.maxAgeMicros() != 0 && (age == 0 || it.maxAgeMicros() < age))
+        .map(it -> FamilyDescriptor.wanted(it.name(), it.maxVersions(), age))
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The snapshots of all tables, with those that are still being taken. */
+public final class SnapshotRegistry {
+  /**
+   * The most that their {@linkplain Snapshot#weight weights} may add up to. Every coordinator holds
+   * them in memory, and reads them when it starts.
+   */
+  public static final long MOST_WEIGHT =
+      Math.min(Runtime.getRuntime().maxMemory() >> 11, 3_000_000);
+
+  private final NavigableMap<String, Snapshot> byName = new TreeMap<>();
+  private final Map<SnapshotHead, Snapshot> forUndo =
+      new TreeMap<>(
+          Comparator.comparing(SnapshotHead::clock)
+              .thenComparingLong(head -> head.schema().table().value())
+              .thenComparing(SnapshotHead::name));
+  private long weight;
+  private long undoWeight;
+
+  public Optional<Snapshot> named(String name) {
+    return Optional.ofNullable(byName.get(name));
+  }
+
+  /** In order of name, from {@code first} on. */
+  public Collection<Snapshot> from(String first) {
+    return Collections.unmodifiableCollection(byName.tailMap(first).values());
+  }
+
+  /** In order of name. */
+  public Collection<Snapshot> all() {
+    return from("");
+  }
+
+  /** Those that are kept only for undo, oldest first. */
+  public Collection<Snapshot> forUndo() {
+    return Collections.unmodifiableCollection(forUndo.values());
+  }
+
+  public long weight() {
+    return weight;
+  }
+
+  /** The weight that more snapshots could have, once those for undo had given way. */
+  public long room() {
+    return MOST_WEIGHT - (weight - undoWeight);
+  }
+
+  Snapshot get(String name) {
+    return requireNonNull(byName.get(name), "unknown snapshot");
+  }
+
+  /** Replaces any of the same name. */
+  void put(Snapshot snapshot) {
+    named(snapshot.name()).ifPresent(this::remove);
+    byName.put(snapshot.name(), snapshot);
+    weight += snapshot.weight();
+    if (snapshot.head().isForUndo()) {
+      forUndo.put(snapshot.head(), snapshot);
+      undoWeight += snapshot.weight();
+    }
+  }
+
+  void remove(Snapshot snapshot) {
+    byName.remove(snapshot.name());
+    weight -= snapshot.weight();
+    if (forUndo.remove(snapshot.head()) != null) {
+      undoWeight -= snapshot.weight();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.client.OperationRequest.alterTable;
+import static io.refloat.client.OperationRequest.cloneTable;
+import static io.refloat.client.OperationRequest.compactTable;
+import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.deleteSnapshot;
+import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.restoreSnapshot;
+import static io.refloat.client.OperationRequest.truncateTable;
+import static io.refloat.client.OperationRequest.undropTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Cells;
+import io.refloat.client.Family;
+import io.refloat.client.RowChange;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.ServerLocation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What deletes cells can be taken back, for as long as there is room. */
+class UndoTest extends SnapshotTestCase {
+  @Test
+  void theLastDropIsUndoneWithWhatWasNotFlushed() {
+    run(
+        it -> {
+          String first = it.runUndoably(dropTable("t"));
+          it.cluster().create("t", 1);
+          it.put("t", "2");
+          it.run(dropTable("t"));
+          it.run(undropTable("t"));
+          assertThat(it.rows("t")).containsExactly("2");
+
+          it.run(dropTable("t").purging());
+          it.run(restoreSnapshot(first));
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+        });
+  }
+
+  @Test
+  void andWithWhatIsOnlyInADeadServersLog() {
+    run(
+        it -> {
+          ServerLocation owner = it.cluster().ownerOf("t");
+          String log = StorageLayout.serverLog(owner.getIncarnation());
+          it.cluster().kill(owner.getName());
+          String kept = it.runUndoably(dropTable("t"));
+          it.cluster().restartAll(it.cluster().storage);
+          it.cluster().sleep(Duration.ofMinutes(6));
+
+          it.run(cloneTable(kept, "u"));
+          it.run(undropTable("t"));
+          assertThat(it.rows("t")).isEqualTo(it.rows("u")).isEqualTo(ROWS);
+          assertThat(it.cluster().storage.list(log, "", 1)).isNotEmpty();
+          it.run(deleteSnapshot(kept));
+          it.cluster()
+              .await("the log is gone", () -> it.cluster().storage.list(log, "", 1).isEmpty());
+        });
+  }
+
+  @Test
+  void onlyAnAlterationThatDeletesCellsLeavesASnapshot() {
+    run(
+        it -> {
+          it.run(alterTable("t", List.of(Family.named("f").withMaxVersions(2)), List.of()));
+          assertThat(it.admin().snapshots()).isEmpty();
+          it.put("t", "1");
+
+          String kept = it.runUndoably(alterTable("t", List.of(Family.named("f")), List.of()));
+          it.run(compactTable("t"));
+          it.run(restoreSnapshot(kept));
+          assertThat(
+                  it.table("t")
+                      .get(copyFromUtf8("1"), Cells.NEWEST.versions(9))
+                      .orElseThrow()
+                      .cells())
+              .hasSize(2);
+        });
+  }
+
+  @Test
+  void whatIsKeptForUndoGivesWayBeforeAWriteIsRefused() {
+    run(
+        it -> {
+          it.run(createSnapshot("t", "s"));
+          it.cluster().storage.setCapacity(16 << 20);
+          var value = new byte[64 << 10];
+          for (int i = 1; i <= 400; i++) {
+            it.cluster().simulation.random().nextBytes(value);
+            it.table("t")
+                .write(
+                    RowChange.of("r" + i).put("f", copyFromUtf8("q"), ByteString.copyFrom(value)));
+            it.cluster().sleep(Duration.ofMillis(200));
+            if (i % 20 == 0) {
+              it.run(truncateTable("t"));
+            }
+          }
+          assertThat(it.admin().snapshot("s")).isPresent();
+          assertThat(it.admin().operations(false))
+              .anyMatch(op -> op.getSubmitter().equals("cluster (disks are nearly full)"));
+        });
+  }
+}
