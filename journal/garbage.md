@@ -23,6 +23,8 @@ What still looks dead in the result is remembered and not counted again, so a wr
 An estimate only ever starts a compaction. A file is dropped unread by exact facts alone: it has no tombstone, and a durable horizon hides the highest timestamp of each family in it.
 It is replaced by a file with no cells, since it may hold the shard's latest write history.
 
+The first trial, run again on real processes, left 51 MB in files when its load ended. 150 s later they held less than 1 MB.
+
 ## What it misses
 
 - A few very large rows that are deleted among many small ones, and overwrites, which size tiers take care of. The periodic compaction stays for these, and for files from before version 6.

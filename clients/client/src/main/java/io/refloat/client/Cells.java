@@ -41,6 +41,19 @@ public final class Cells {
     return new Cells(selection.toBuilder().setMaxVersions(positive(count, "versions")).build());
   }
 
+  /**
+   * Of the columns that are otherwise selected, only those from one qualifier up to but not
+   * including another. An empty {@code until} is no bound. Servers seek to them, however wide the
+   * row is.
+   */
+  public Cells qualifiersBetween(ByteString from, ByteString until) {
+    if (!until.isEmpty()
+        && ByteString.unsignedLexicographicalComparator().compare(from, until) >= 0) {
+      throw RefloatException.invalid("a range of qualifiers must end after it begins");
+    }
+    return new Cells(selection.toBuilder().setFromQualifier(from).setUntilQualifier(until).build());
+  }
+
   /** Only the first columns of each row. */
   public Cells firstColumns(int count) {
     return new Cells(selection.toBuilder().setMaxColumns(positive(count, "columns")).build());

@@ -249,14 +249,8 @@ class ModelTest {
 
     /** Pages through as a client does, with budgets that cut rows. */
     private void scan(KeyRange range, Selection wanted) {
-      var selection =
-          new Selection(
-              wanted.families(),
-              wanted.columns(),
-              wanted.maxVersions(),
-              wanted.fromMicros(),
-              wanted.untilMicros(),
-              0);
+      Selection selection = wanted.withAllColumns();
+
       List<ResultRow> rows = new ArrayList<>();
       RowPosition after = null;
       for (byte[] from = range.start(); from != null; ) {

@@ -83,6 +83,24 @@ class ReadCostTest {
   }
 
   @Test
+  void andSoIsARangeOfTen() throws InterruptedException {
+    writeWideRow(200_000);
+    HostedShard cold = reopenCold();
+    AtomicInteger reads = cluster.countReads();
+    var ten = new KeyRange(bytes(number(77_770)), bytes(number(77_780)));
+
+    ResultRow row =
+        cold.shard()
+            .get(
+                bytes("wide"),
+                new Selection(List.of(), List.of(), 1, 0, 0, 0, false, List.of(), ten),
+                1 << 20);
+
+    assertThat(show(row)).hasSize(10).startsWith("f:" + number(77_770) + "=v");
+    assertThat(reads).hasValueLessThanOrEqualTo(6);
+  }
+
+  @Test
   void aWideRowComesInPiecesOfTheSizeAskedFor() throws InterruptedException {
     writeWideRow(20_000);
     HostedShard cold = reopenCold();

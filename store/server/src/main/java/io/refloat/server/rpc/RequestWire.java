@@ -23,6 +23,7 @@ import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySet;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.RowPosition;
@@ -95,7 +96,10 @@ final class RequestWire {
         selection.getUntilMicros(),
         saturated(selection.getMaxColumns()),
         selection.getTellPicked(),
-        selection.getRequiredFamiliesList());
+        selection.getRequiredFamiliesList(),
+        new KeyRange(
+            bytes("a qualifier", selection.getFromQualifier(), Limits.MAX_QUALIFIER_BYTES),
+            bytes("a qualifier", selection.getUntilQualifier(), Limits.MAX_QUALIFIER_BYTES)));
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param maxColumns of each row; 0 is unbounded
  * @param tellPicked asks for {@link ResultCell#picked}
  * @param requiredFamilies which the table must have, though they are not read
+ * @param qualifiers narrows whatever the rest selects
  */
 public record Selection(
     List<String> families,
@@ -22,7 +23,8 @@ public record Selection(
     long untilMicros,
     int maxColumns,
     boolean tellPicked,
-    List<String> requiredFamilies) {
+    List<String> requiredFamilies,
+    KeyRange qualifiers) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
@@ -33,7 +35,16 @@ public record Selection(
       long fromMicros,
       long untilMicros,
       int maxColumns) {
-    this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false, List.of());
+    this(
+        families,
+        columns,
+        maxVersions,
+        fromMicros,
+        untilMicros,
+        maxColumns,
+        false,
+        List.of(),
+        KeyRange.ALL);
   }
 
   /** Whether it would select a family of an {@code earlier} schema that this one has dropped. */
@@ -53,6 +64,14 @@ public record Selection(
   /** The same without its limit on columns. */
   public Selection withAllColumns() {
     return new Selection(
-        families, columns, maxVersions, fromMicros, untilMicros, 0, tellPicked, requiredFamilies);
+        families,
+        columns,
+        maxVersions,
+        fromMicros,
+        untilMicros,
+        0,
+        tellPicked,
+        requiredFamilies,
+        qualifiers);
   }
 }

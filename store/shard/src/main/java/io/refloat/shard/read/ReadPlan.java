@@ -4,6 +4,7 @@ import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import java.util.Arrays;
@@ -85,6 +86,14 @@ public final class ReadPlan {
   @Nullable Part partFrom(int family) {
     Map.Entry<Integer, Part> entry = parts.ceilingEntry(family);
     return entry == null ? null : entry.getValue();
+  }
+
+  /** The first wanted qualifier of a family that is not below this one, or null if none is. */
+  byte @Nullable [] qualifierFrom(Part part, byte[] qualifier) {
+    KeyRange range = selection.qualifiers();
+    byte[] from = Arrays.compareUnsigned(qualifier, range.start()) < 0 ? range.start() : qualifier;
+    byte[] first = part.qualifiers() == null ? from : part.qualifiers().ceiling(from);
+    return first != null && range.endsAfter(first, 0, first.length) ? first : null;
   }
 
   public Expiry expiry() {

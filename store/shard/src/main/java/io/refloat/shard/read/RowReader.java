@@ -135,7 +135,7 @@ final class RowReader {
     while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();
       byte[] qualifier = cell.copyQualifier();
-      byte[] wanted = part.qualifiers() == null ? qualifier : part.qualifiers().ceiling(qualifier);
+      byte[] wanted = plan.qualifierFrom(part, qualifier);
       if (wanted == null) {
         return;
       }

@@ -1,5 +1,6 @@
 package io.refloat.cli.data;
 
+import static io.refloat.cli.frame.Escapes.argument;
 import static io.refloat.cli.frame.Escapes.escape;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +25,18 @@ final class Reading {
 
   @Option(names = "--column", paramLabel = "F[:Q]", description = "Only this; may be repeated.")
   private List<String> columns = new ArrayList<>();
+
+  @Option(
+      names = "--from-qualifier",
+      paramLabel = "Q",
+      description = "Only the columns from this one on, in each family.")
+  private String fromQualifier = "";
+
+  @Option(
+      names = "--until-qualifier",
+      paramLabel = "Q",
+      description = "Only the columns before this one, in each family.")
+  private String untilQualifier = "";
 
   @Option(names = "--versions", paramLabel = "N", description = "Of each cell. Default: 1.")
   private @Nullable Integer versions;
@@ -50,7 +63,10 @@ final class Reading {
 
   /** Prints cells as they come, and returns how many there were. */
   long print(Table table, Scan scan, Output output) {
-    Cells cells = Cells.NEWEST.versions(versions == null ? 1 : versions);
+    Cells cells =
+        Cells.NEWEST
+            .versions(versions == null ? 1 : versions)
+            .qualifiersBetween(argument(fromQualifier), argument(untilQualifier));
     if (tsv && versions != null) {
       cells = cells.tellPicked();
     }

@@ -382,6 +382,8 @@ class StoreCommandsTest {
     assertThat(importInto("wide", cells).exitCode()).isZero();
     assertThat(succeed("scan wide --tsv").out().equals(cells)).isTrue();
     assertThat(succeed("get wide row --column m:00054321").out()).hasLineCount(1);
+    assertThat(succeed("get wide row --from-qualifier 0005432 --until-qualifier 0005433").out())
+        .hasLineCount(10);
   }
 
   @Test
