@@ -24,6 +24,9 @@ public record Timeouts(
     Duration lag) {
   private static final Duration LONGEST = Duration.ofDays(1);
 
+  /** How many {@linkplain #probeInterval rounds of probes} the limit on silence has. */
+  public static final int PROBES_PER_SILENCE = 60;
+
   /** They forgive a pause of 1 s, and end any single fault's outage within 10 s. */
   public static final Timeouts DEFAULT =
       new Timeouts(
@@ -50,6 +53,11 @@ public record Timeouts(
   /** How often a server says that it lives. */
   public Duration heartbeat() {
     return silence.dividedBy(8);
+  }
+
+  /** How often coordinators probe each rack. One that misses five rounds counts as lost. */
+  public Duration probeInterval() {
+    return Duration.ofNanos(silence.toNanos() / PROBES_PER_SILENCE);
   }
 
   /** A sign of life or an append that has kept us waiting this long is late, and gives no work. */

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
  *
  * @param draining how long its calls are given to end when it is closed
  */
-record GrpcListener(Address address, Server server, Duration draining) implements Network.Listener {
+record GrpcListener(Address address, Server server, Duration draining, Runnable onClose) implements Network.Listener {
   @Override
   public void close() {
+    onClose.run();
     try {
       if (!draining.isZero()) {
         server.shutdown().awaitTermination(draining.toMillis(), TimeUnit.MILLISECONDS);

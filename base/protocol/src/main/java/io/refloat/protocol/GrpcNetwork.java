@@ -1,5 +1,8 @@
 package io.refloat.protocol;
 
+import org.slf4j.LoggerFactory;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.probes.ProbePort;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
@@ -72,6 +75,7 @@ public final class GrpcNetwork implements Network {
   private final ClusterGuard guard;
   private final PeerPaths paths;
   private volatile Set<Address> controlPeers = Set.of();
+  private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
   private volatile boolean offersToRelay;
 
@@ -165,7 +169,28 @@ public final class GrpcNetwork implements Network {
             .addServices(services)
             .fallbackHandlerRegistry(registryOf(routes, memory))
             .build();
-    return start(server, address, Duration.ZERO);
+    return withProbePort(start(server, address, Duration.ZERO));
+  }
+
+  /** A node without one serves as well, but only the slower detector would notice its loss. */
+  private Listener withProbePort(GrpcListener calls) {
+    try {
+      ProbePort port = ProbePort.open(calls.address(), Environment.system());
+      probes = port;
+      return new GrpcListener(calls.address(), calls.server(), calls.draining(), port::close);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(GrpcNetwork.class)
+          .warn("Cannot answer probes on the UDP port {}: {}", calls.address(), e.getMessage());
+      return calls;
+    }
+  }
+
+  @Override
+  public void probe(Address to, Runnable onEcho) {
+    ProbePort port = probes;
+    if (port != null) {
+      port.probe(to, onEcho);
+    }
   }
 
   /**
@@ -188,14 +213,14 @@ public final class GrpcNetwork implements Network {
     return start(port.build(), address, Timeouts.DEFAULT.call());
   }
 
-  private static Listener start(Server server, Address address, Duration draining) {
+  private static GrpcListener start(Server server, Address address, Duration draining) {
     try {
       server.start();
     } catch (IOException e) {
       Throwable why = Objects.requireNonNullElse(e.getCause(), e);
       throw new UncheckedIOException("cannot listen on " + address + ": " + why.getMessage(), e);
     }
-    return new GrpcListener(new Address(address.host(), server.getPort()), server, draining);
+    return new GrpcListener(new Address(address.host(), server.getPort()), server, draining, () -> {});
   }
 
   private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {

@@ -41,6 +41,13 @@ public interface Network extends AutoCloseable {
     return CompletableFuture.completedFuture(Opinion.REFUSED);
   }
 
+  /**
+   * Sends one datagram, which any node that listens at {@code to} echoes however busy it is. If the
+   * echo arrives, {@code onEcho} runs on a thread that must not be blocked. Nothing says that it
+   * has not. Only a process that listens can probe.
+   */
+  default void probe(Address to, Runnable onEcho) {}
+
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {
     return false;

@@ -1,5 +1,12 @@
 package io.refloat.coordinator;
 
+import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.procedure.Engine;
+import io.refloat.coordinator.core.TermMetrics;
+import io.refloat.coordinator.detection.DomainWatch;
+import io.refloat.coordinator.detection.ClusterTopology;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.SilenceFeed;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
@@ -54,6 +61,9 @@ public final class Coordinator implements AutoCloseable {
   private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final KnownCoordinators known;
+  private final ClusterTopology topology;
+  private final SilenceFeed silence = new SilenceFeed();
+  private final DomainWatch domains;
   private final Timekeeping.Host clocks;
   private final AtomicReference<@Nullable CoordinatorLeader> leadership = new AtomicReference<>();
   private final SharedStorage storage;
@@ -84,6 +94,7 @@ public final class Coordinator implements AutoCloseable {
     seekers = new LocateWaiters(environment);
     starvation = new PauseMonitor(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
+    topology = new ClusterTopology(storage, known::all);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
     this.environment = environment;
@@ -100,8 +111,7 @@ public final class Coordinator implements AutoCloseable {
             environment,
             storage,
             new ClusterDomain(version.supported()),
-            engine ->
-                lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
+            engine -> lead(termOf(engine, network), started),
             settings.log(address));
     started.complete(runner);
     registerMetrics(environment.metrics(), runner);
@@ -110,11 +120,25 @@ public final class Coordinator implements AutoCloseable {
             runner,
             identity,
             known,
+            topology,
             seekers,
             starvation,
             environment,
             network,
             settings.timeouts());
+    domains = watchDomains(address, network);
+  }
+
+  private DomainWatch watchDomains(Address own, Network network) {
+    silence.subscribe(storage::hint);
+    silence.subscribe(lookout::heardOf);
+    SilenceFeed feed = settings.onlyCountVerdicts() ? new SilenceFeed() : silence;
+    return new DomainWatch(own, topology::all, feed, environment, network, settings.timeouts());
+  }
+
+  private Term termOf(Engine<ClusterState, ClusterChange, Effect> engine, Network network) {
+    var metrics = new TermMetrics(environment.metrics());
+    return new Term(engine, environment, network, storage, settings.timeouts(), silence, metrics);
   }
 
   /** Where it listens. */
@@ -155,6 +179,7 @@ public final class Coordinator implements AutoCloseable {
   /** Hands over to a standby, if this one is active. */
   @Override
   public void close() {
+    domains.close();
     lookout.close();
     starvation.close();
     runner.close();
@@ -189,7 +214,7 @@ public final class Coordinator implements AutoCloseable {
           environment.start("resign", () -> started.join().close());
         };
     var next =
-        new CoordinatorLeader(term, settings, clocks, known::all, stop, () -> leadership.set(null));
+        new CoordinatorLeader(term, settings, clocks, known::all, topology, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }
@@ -201,7 +226,7 @@ public final class Coordinator implements AutoCloseable {
         ask -> {
           known.askedBy(ask);
           return started.thenCompose(
-              it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status())));
+              it -> seekers.hold(ask, it::status).thenApply(_ -> locate(ask, it.status())));
         });
     add(routes, InspectionGrpc.getGetOverviewMethod(), (to, _) -> to.inspection.overview());
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
@@ -279,6 +304,12 @@ public final class Coordinator implements AutoCloseable {
           Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()).asRuntimeException();
       case null, default -> failure;
     };
+  }
+
+  private LocateReply locate(LocateRequest request, RunnerStatus status) {
+    return request.hasStandby() && status.active() && version.allows(ClusterVersion.V6)
+        ? topology.describeIn(locate(status).toBuilder().setClusterVersion(activeVersion()))
+        : locate(status);
   }
 
   private LocateReply locate(RunnerStatus status) {

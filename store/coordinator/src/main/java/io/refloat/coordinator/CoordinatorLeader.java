@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
@@ -77,6 +78,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       CoordinatorSettings settings,
       Timekeeping.Host clocks,
       Supplier<List<CoordinatorStatus>> coordinators,
+      ClusterTopology topology,
       Consumer<String> stop,
       Runnable onEnd) {
     versions = new VersionSurvey(term, coordinators);
@@ -95,7 +97,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     var evictions = new Evictions(term.environment().metrics(), detector, term::nanos);
     var muster = new PlacementGate(detector, term.timeouts());
     var leases = new LeaseExpiries(term.environment());
-    vigil = new LivenessMonitor(term, detector, evictions);
+    vigil = new LivenessMonitor(term, detector, evictions, topology);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
     balancer =
@@ -127,6 +129,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         .filter(shard -> !shard.isSettled() || shard.isOnProbation())
         .forEach(it -> touched(it.id()));
     react(transaction, List.of());
+    vigil.begin(transaction);
     tick(transaction);
     new GarbageCollector(term).collect(transaction);
     undoExpiry.run(transaction);
@@ -137,8 +140,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   public void react(
       Transaction<ClusterState, ClusterChange, Effect> transaction, List<ClusterChange> changes) {
     ClusterState state = transaction.state();
+    vigil.follow(state, changedServers);
     for (IncarnationId server : changedServers) {
-      vigil.follow(state, server);
       // A dead server's last report is what tells how busy its orphans will be.
       if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
         loads.forget(server);
@@ -185,6 +188,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
 
   @Override
   public void end() {
+    vigil.end();
     term.metrics().end();
     onEnd.run();
   }

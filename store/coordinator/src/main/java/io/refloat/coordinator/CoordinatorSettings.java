@@ -16,6 +16,7 @@ import io.refloat.protocol.Address;
  *     one for them
  * @param trustClocks takes the time from the machines that are up, however few they are
  * @param firstVersion the version at which a new cluster begins
+ * @param onlyCountVerdicts does nothing about a rack or machine that is found silent as a whole
  */
 public record CoordinatorSettings(
     String name,
@@ -27,7 +28,8 @@ public record CoordinatorSettings(
     long shortTailBytes,
     BalancerSettings balancer,
     boolean trustClocks,
-    ClusterVersion firstVersion) {
+    ClusterVersion firstVersion,
+    boolean onlyCountVerdicts) {
 
   /** About one segment of a log. */
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
@@ -53,7 +55,7 @@ public record CoordinatorSettings(
         USUAL_SHORT_TAIL_BYTES,
         BalancerSettings.DEFAULT,
         false,
-        ClusterVersion.NEWEST);
+        ClusterVersion.NEWEST, false);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
@@ -67,7 +69,7 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
@@ -81,7 +83,7 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
@@ -95,7 +97,7 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
@@ -109,7 +111,7 @@ public record CoordinatorSettings(
         bytes,
         balancer,
         trustClocks,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
@@ -123,7 +125,7 @@ public record CoordinatorSettings(
         shortTailBytes,
         other,
         trustClocks,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withTrustClocks(boolean trust) {
@@ -137,7 +139,7 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trust,
-        firstVersion);
+        firstVersion, onlyCountVerdicts);
   }
 
   public CoordinatorSettings withFirstVersion(ClusterVersion version) {
@@ -151,7 +153,12 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        version);
+        version, onlyCountVerdicts);
+  }
+
+  public CoordinatorSettings withOnlyCountVerdicts(boolean onlyCount) {
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trustClocks, firstVersion, onlyCount);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

@@ -1,5 +1,9 @@
 package io.refloat.coordinator;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.coordinator.detection.ClusterTopology;
+import java.util.Set;
+import io.refloat.environment.SilentNodes;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
@@ -17,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a standby take over as soon as the active coordinator's process is gone, rather than when
+ * Lets a standby take over as soon as the active coordinator's process, machine or rack is gone, rather than when
  * its log has been silent for long enough. The log gives that process's address as its name.
  *
  * <p>It also takes over from one that says that it hardly runs, if this process runs well, and from
@@ -32,12 +36,15 @@ final class FailoverMonitor implements AutoCloseable {
   private final Runner<?, ?, ?> runner;
   private final CoordinatorIdentity own;
   private final KnownCoordinators known;
+  private final ClusterTopology topology;
   private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final Environment environment;
   private final Network network;
   private final Duration timeout;
   private final Duration silence;
+  private final Duration rivalsTurn;
+  private volatile Set<String> lost = Set.of();
   private volatile boolean closed;
 
   // Each look begins when the one before has ended.
@@ -52,6 +59,7 @@ final class FailoverMonitor implements AutoCloseable {
       Runner<?, ?, ?> runner,
       CoordinatorIdentity own,
       KnownCoordinators known,
+      ClusterTopology topology,
       LocateWaiters seekers,
       PauseMonitor starvation,
       Environment environment,
@@ -60,6 +68,8 @@ final class FailoverMonitor implements AutoCloseable {
     this.runner = runner;
     this.own = own;
     this.known = known;
+    this.topology = topology;
+    this.rivalsTurn = timeouts.takeover().dividedBy(3);
     this.seekers = seekers;
     this.starvation = starvation;
     this.environment = environment;
@@ -72,6 +82,27 @@ final class FailoverMonitor implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+  }
+
+  /** Standbys take turns in the order of their addresses, since a race would slow them all. */
+  void heardOf(SilentNodes silent) {
+    lost = silent.lost();
+    RunnerStatus status = runner.status();
+    if (status.active() || !lost.contains(status.activeName())) {
+      return;
+    }
+    long rank =
+        topology.coordinators().stream()
+            .map(it -> it.address().toString())
+            .filter(it -> !silent.suspected().contains(it) && it.compareTo(own.getAddress()) < 0)
+            .count();
+    environment.after(
+        rivalsTurn.multipliedBy(rank),
+        () -> {
+          if (lost.contains(status.activeName())) {
+            runner.takeOverFrom(status.generation());
+          }
+        });
   }
 
   private void lookLater() {
@@ -108,6 +139,10 @@ final class FailoverMonitor implements AutoCloseable {
             (reply, failure) -> {
               if (failure == null) {
                 known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
+                if (reply.getClusterVersion() > 0) {
+                  network.version().learn(new ClusterVersion(reply.getClusterVersion()));
+                  topology.follow(reply);
+                }
                 relieveIfStarved(reply);
                 relieveIfUnfound(reply);
               }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.ClusterTopology;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,7 +141,8 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
             settings,
             new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
             List::of,
-            Assertions::fail,
+            new ClusterTopology(storage, List::of),
+ Assertions::fail,
             () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.ClusterTopology;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,7 +170,8 @@ class LargeClusterTest {
         settings,
         new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
         List::of,
-        Assertions::fail,
+        new ClusterTopology(storage, List::of),
+ Assertions::fail,
         () -> {});
   }
 

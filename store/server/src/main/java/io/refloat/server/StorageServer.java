@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.protocol.probes.SilenceReports;
 import io.refloat.backup.FileCopier;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
@@ -44,6 +45,8 @@ public final class StorageServer implements AutoCloseable {
     new HostingService(incarnations, process).addTo(routes);
     new FileCopier(process.storage(), environment).addTo(routes);
     NodeVersions.addTo(routes, process.network().version());
+    process.silence().subscribe(process.storage()::hint);
+    new SilenceReports(process.silence(), environment, settings.timeouts()).addTo(routes);
     listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());
     witnesses.watch();

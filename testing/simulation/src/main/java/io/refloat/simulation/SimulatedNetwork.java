@@ -134,6 +134,22 @@ final class SimulatedNetwork implements Network {
         witnesses.isEmpty() ? Opinion.UNKNOWN : Opinion.REFUSED);
   }
 
+  @Override
+  public void probe(Address to, Runnable onEcho) {
+    Runnable echo = () -> links.send(to.host(), node.host(), () -> node.after(Duration.ZERO, onEcho));
+    links.send(
+        node.host(),
+        to.host(),
+        () -> {
+          Port port = links.ports.get(to);
+          if (port != null
+              && !links.ignores(node.host(), to.host())
+              && !links.rejects(node.host(), to.host())) {
+            port.node().after(Duration.ZERO, echo);
+          }
+        });
+  }
+
   void support(VersionRange supported) {
     version = new VersionGate(supported);
   }

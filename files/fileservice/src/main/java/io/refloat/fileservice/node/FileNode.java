@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import io.refloat.protocol.probes.Observations;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -51,6 +52,7 @@ public final class FileNode implements AutoCloseable {
         new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber, probe);
     try {
       Routes routes = NodeVersions.addTo(service.routes(), network.version());
+      Observations.addTo(routes, network, environment);
       listener = network.listen(settings.listen(), routes, List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
       release();

@@ -59,6 +59,7 @@ public final class FailureDetector {
   private final Map<IncarnationId, ServerHealth> servers = new TreeMap<>();
   private final Map<ShardId, IncarnationId> closers = new HashMap<>();
   private final Map<DeathCause, Spread> spreads = new EnumMap<>(DeathCause.class);
+  private Set<IncarnationId> suspected = Set.of();
   private long lastTickNanos;
   private long clock;
   private long ownUsualDelay;
@@ -157,6 +158,11 @@ public final class FailureDetector {
     update(server, health -> health.setLargeCallLost(lost, clock));
   }
 
+  /** Says which servers are in a rack or on a machine that has fallen silent. */
+  void setSuspected(List<IncarnationId> all) {
+    suspected = Set.copyOf(all);
+  }
+
   /** Says which server owes a close of this shard now: {@link IncarnationId#NONE} if none does. */
   public void setClosing(ShardId shard, IncarnationId server) {
     IncarnationId before =
@@ -177,6 +183,7 @@ public final class FailureDetector {
         && !health.isJoining()
         && health.isHeard(clock)
         && !health.isOutOfReach()
+        && !suspected.contains(server)
         && !isAiling(health);
   }
 
@@ -201,7 +208,7 @@ public final class FailureDetector {
   /** Whether it is gone, or well on its way to being declared dead. */
   public boolean isSuspect(IncarnationId server) {
     ServerHealth health = servers.get(server);
-    return health == null || health.isJoining() || health.isLate(clock) || isAiling(health);
+    return health == null || health.isJoining() || health.isLate(clock) || suspected.contains(server) || isAiling(health);
   }
 
   /** The live servers whose signs of life are overdue. */

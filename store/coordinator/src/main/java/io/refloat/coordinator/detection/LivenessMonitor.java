@@ -1,5 +1,9 @@
 package io.refloat.coordinator.detection;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.List;
+import io.refloat.environment.SilentNodes;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -10,25 +14,89 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 
-/** Feeds the {@link FailureDetector} during one term, and carries out its verdicts. */
+/**
+ * Feeds the {@link FailureDetector} during one term, and carries out its verdicts and those of the
+ * process's {@link DomainWatch}.
+ */
 public final class LivenessMonitor {
   private final Term term;
   private final FailureDetector detector;
   private final Evictions evictions;
+  private final ClusterTopology topology;
+  private Runnable unsubscribe = () -> {};
+  private SilentNodes actedOn = SilentNodes.NONE;
   private long probedNanos;
   private long catalogAnsweredNanos;
   private boolean probing;
   private boolean askingCatalog;
 
-  public LivenessMonitor(Term term, FailureDetector detector, Evictions evictions) {
+  public LivenessMonitor(Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology) {
+    this.topology = topology;
     this.term = term;
     this.detector = detector;
     this.evictions = evictions;
     this.probedNanos = term.nanos();
   }
 
-  /** Follows a server that has joined, become live or died. */
-  public void follow(ClusterState state, IncarnationId incarnation) {
+  /** What this process found as a standby holds at once, so no count starts again. */
+  public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    var reporter = new SilenceReporter(term, topology);
+    unsubscribe =
+        term.silence()
+            .subscribe(
+                silent -> {
+                  term.engine().post(this::actOnSilence);
+                  reporter.report(silent);
+                });
+    actOnSilence(transaction);
+    if (!actedOn.equals(SilentNodes.NONE)) {
+      reporter.report(term.silence().current());
+    }
+  }
+
+  public void end() {
+    unsubscribe.run();
+  }
+
+  /** It goes by the latest news, so a rack that came back while the core was busy is spared. */
+  private void actOnSilence(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    SilentNodes silent = term.silence().current();
+    List<ServerState> living =
+        transaction.state().servers().latest().stream().filter(it -> !it.isDead()).toList();
+    List<IncarnationId> suspected = serversAt(silent.suspected(), living);
+    // What ails most servers is left to the slower rules.
+    if (2 * suspected.size() > living.size()) {
+      detector.setSuspected(List.of());
+      return;
+    }
+    detector.setSuspected(suspected);
+    var why =
+        new FailureDetector.Diagnosis(
+            DeathCause.SILENT,
+            term.timeouts().probeInterval().multipliedBy(DomainDetector.ROUNDS_TO_GIVE_UP),
+            "with every node of its machine or rack");
+    for (IncarnationId server : serversAt(Sets.difference(silent.lost(), actedOn.lost()), living)) {
+      evictions.evict(transaction, server, why);
+    }
+    actedOn = silent;
+  }
+
+  private static List<IncarnationId> serversAt(Set<String> addresses, List<ServerState> among) {
+    return among.stream()
+        .filter(it -> addresses.contains(it.address().toString()))
+        .map(ServerState::incarnation)
+        .toList();
+  }
+
+  /** Follows servers that have joined, become live or died. */
+  public void follow(ClusterState state, Set<IncarnationId> changed) {
+    if (!changed.isEmpty()) {
+      changed.forEach(server -> follow(state, server));
+      topology.follow(state);
+    }
+  }
+
+  private void follow(ClusterState state, IncarnationId incarnation) {
     if (!state.servers().isLiving(incarnation)) {
       detector.forget(incarnation);
       return;

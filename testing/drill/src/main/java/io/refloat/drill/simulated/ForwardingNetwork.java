@@ -25,6 +25,11 @@ abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public final void probe(Address to, Runnable onEcho) {
+    network.probe(to, onEcho);
+  }
+
+  @Override
   public final void bindTo(long clusterId) {
     network.bindTo(clusterId);
   }

@@ -67,6 +67,19 @@ final class CoordinatorCommand extends NodeCommand {
               + " Only for a start after most have been lost for good.")
   private boolean trustClocks;
 
+  /**
+   * Off by default. It spares a rack that stalls for 0.2 to 2 s an eviction, and so the moving of
+   * its shards. It is off because a real loss then takes 1.8 s longer to detect, and 3.5 s longer
+   * with the active coordinator. Turn it on to learn from {@code refloat_rack_longest_gap_seconds}
+   * what a new network does, or if its switches stall often. See journal/detecting-a-lost-rack.md.
+   */
+  @Option(
+      names = "--only-count-verdicts",
+      description =
+          "Only log and count it when a whole rack or machine has been silent for 0.2 s. Its"
+              + " servers then get the usual limit on silence.")
+  private boolean onlyCountVerdicts;
+
   @Override
   void check() {
     shared.check();
@@ -101,6 +114,7 @@ final class CoordinatorCommand extends NodeCommand {
         .withBalancer(balancer.get())
         .withShortTailBytes((long) shortTailKib << 10)
         .withTrustClocks(trustClocks)
+        .withOnlyCountVerdicts(onlyCountVerdicts)
         .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
   }
 }

@@ -1,10 +1,10 @@
 /*
- * Loses packets from chosen nodes. Every TCP socket carries a filter that the kernel runs before
- * TCP sees a packet, so the loss is silent, and retransmission and back-off are the real ones.
+ * Loses packets from chosen nodes. Every socket carries a filter that the kernel runs before TCP
+ * or UDP sees one, so the loss is silent, and retransmission and back-off are the real ones.
  *
  * A node is known by the port that it listens on. Its replies come from that port, and its own
  * connections are made from the address 127.1.x.y that spells it. Any other caller is a client,
- * and counts as the node on port 0.
+ * and counts as the node on port 0. Its datagrams all come from that port.
  *
  * It also plays a firewall that rejects a node's own connections to chosen ports: new ones are
  * refused, and open ones are reset at both ends.
@@ -22,6 +22,7 @@
 #include <unistd.h>
 
 #define NODE_NETWORK 0x7f01
+#define PROTOCOL (SKF_NET_OFF + 9)
 #define SOURCE_ADDRESS (SKF_NET_OFF + 12)
 #define CLIENTS 0
 #define KEEP UINT32_MAX
@@ -38,6 +39,8 @@ static void emit(uint16_t operation, uint32_t operand, uint8_t skip_if_true, uin
 
 static void build_filter(void) {
   filter.len = 0;
+  emit(BPF_LD | BPF_B | BPF_ABS, PROTOCOL, 0, 0);
+  emit(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_UDP, 8, 0);
   emit(BPF_LD | BPF_H | BPF_ABS, SOURCE_ADDRESS, 0, 0);
   emit(BPF_JMP | BPF_JEQ | BPF_K, NODE_NETWORK, 0, 2);
   emit(BPF_LD | BPF_H | BPF_ABS, SOURCE_ADDRESS + 2, 0, 0);
@@ -59,14 +62,16 @@ static void build_filter(void) {
   emit(BPF_RET | BPF_K, KEEP, 0, 0);
 }
 
-static int is_tcp(int file) {
+static int speaks(int file, int wanted) {
   int protocol;
   socklen_t size = sizeof protocol;
-  return getsockopt(file, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == IPPROTO_TCP;
+  return getsockopt(file, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == wanted;
 }
 
+static int is_tcp(int file) { return speaks(file, IPPROTO_TCP); }
+
 static void attach(int file) {
-  if (!is_tcp(file)) return;
+  if (!is_tcp(file) && !speaks(file, IPPROTO_UDP)) return;
   pthread_mutex_lock(&lock);
   int failed = setsockopt(file, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
   if (failed && errno != EBADF && errno != ENOTSOCK) shim_control->links_error = errno;
@@ -142,6 +147,11 @@ int connect(int file, __CONST_SOCKADDR_ARG to, socklen_t size) {
     bind_to_own_address(file, to.__sockaddr__->sa_family);
   }
   return syscall(SYS_connect, file, to.__sockaddr__, size);
+}
+
+int bind(int file, __CONST_SOCKADDR_ARG own, socklen_t size) {
+  if (speaks(file, IPPROTO_UDP)) adopt(file);
+  return syscall(SYS_bind, file, own.__sockaddr__, size);
 }
 
 int listen(int file, int backlog) {

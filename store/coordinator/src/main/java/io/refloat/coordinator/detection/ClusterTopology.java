@@ -1,0 +1,91 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.inspection.CoordinatorStatus;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.NodePlace;
+import io.refloat.storage.SharedStorage;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes there are, and in which racks. The active coordinator knows the servers and its
+ * standbys, and tells those. Safe to use from any thread.
+ */
+public final class ClusterTopology {
+  private final SharedStorage storage;
+  private final Supplier<List<CoordinatorStatus>> heard;
+  private volatile List<WatchedNode> servers = List.of();
+  private volatile Supplier<List<WatchedNode>> coordinators = List::of;
+
+  /** It is given the coordinators that this process has {@code heard} from. */
+  public ClusterTopology(SharedStorage storage, Supplier<List<CoordinatorStatus>> heard) {
+    this.storage = storage;
+    this.heard = heard;
+  }
+
+  /** For the active coordinator, when servers have joined or died. */
+  public void follow(ClusterState state) {
+    coordinators = this::answeringCoordinators;
+    servers =
+        state.servers().latest().stream()
+            .filter(it -> !it.isDead())
+            .map(it -> new WatchedNode(it.address(), it.rack(), false))
+            .toList();
+  }
+
+  /** For a standby, with what {@link #describeIn} wrote. */
+  public void follow(LocateReply fromActive) {
+    List<WatchedNode> listed = decode(fromActive.getCoordinatorsList());
+    coordinators = () -> listed;
+    servers = decode(fromActive.getServersList());
+  }
+
+  public LocateReply describeIn(LocateReply.Builder toStandby) {
+    return toStandby
+        .addAllServers(encode(servers))
+        .addAllCoordinators(encode(coordinators()))
+        .build();
+  }
+
+  public List<WatchedNode> coordinators() {
+    return coordinators.get();
+  }
+
+  List<WatchedNode> servers() {
+    return servers;
+  }
+
+  public List<WatchedNode> all() {
+    Stream<WatchedNode> ofStorage =
+        storage.knownNodes().stream()
+            .map(it -> new WatchedNode(Address.parse(it.address()), it.rack(), it.isFileNode()));
+    return Stream.of(servers.stream(), ofStorage, coordinators().stream())
+        .flatMap(it -> it)
+        .distinct()
+        .toList();
+  }
+
+  private List<WatchedNode> answeringCoordinators() {
+    return heard.get().stream()
+        .filter(CoordinatorStatus::getAnswering)
+        .map(CoordinatorStatus::getIdentity)
+        .map(it -> new WatchedNode(Address.parse(it.getAddress()), it.getRack(), false))
+        .toList();
+  }
+
+  private static List<NodePlace> encode(List<WatchedNode> nodes) {
+    return nodes.stream()
+        .map(it -> NodePlace.newBuilder().setAddress(it.address().toString()).setRack(it.rack()))
+        .map(NodePlace.Builder::build)
+        .toList();
+  }
+
+  private static List<WatchedNode> decode(List<NodePlace> places) {
+    return places.stream()
+        .map(it -> new WatchedNode(Address.parse(it.getAddress()), it.getRack(), false))
+        .toList();
+  }
+}

@@ -1,0 +1,276 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.coordinator.detection.DomainSilence.Stage;
+import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.TimeWire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Finds racks and machines whose every node has fallen silent at once. It does no I/O, and is for
+ * one thread at a time.
+ *
+ * <p>It has no clock, and counts rounds of probes. A round counts against a silent domain only if
+ * most racks answered in it, so trouble of the observer's own, or of everything, blames nobody.
+ */
+final class DomainDetector {
+  private static final int ROUNDS_TO_SUSPECT = 2;
+  static final int ROUNDS_TO_GIVE_UP = 5;
+
+  /** While all is well, each node is probed once in so many rounds, and each rack in every one. */
+  private static final int ROUNDS_FOR_ALL = 8;
+
+  /** A silence that lasts longer than a server's may is an outage, and no false alarm. */
+  private static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
+
+  /** By now every slower detector has noticed, and the hint is withdrawn. */
+  private static final int ROUNDS_TO_DISMISS = 2 * LONGEST_STALL;
+
+  /** Ten minutes, as shipped. */
+  private static final int STALL_REMEMBERED = 300 * LONGEST_STALL;
+
+  /** Limits are at least this many times the silences that have lately proved harmless. */
+  private static final int TIMES_THE_NOISE = 3;
+
+  /** For each round, so that a harmless silence counts half after ten seconds. */
+  private static final double NOISE_KEPT = Math.pow(0.5, 1.0 / (5 * LONGEST_STALL));
+
+  /** What the detector finds. Called as it does, and must not call back. */
+  interface Findings {
+    /** Others are to be asked, whose word is given to {@link #observed}. */
+    void suspected(DomainSilence silence);
+
+    void lost(DomainSilence silence);
+
+    void ended(DomainSilence silence);
+  }
+
+  private final Findings findings;
+  private final Map<String, FailureDomain> racks = new TreeMap<>();
+  private final Map<String, FailureDomain> machines = new TreeMap<>();
+  private final List<DomainSilence> suspicions = new ArrayList<>();
+  private Map<WatchedNode, ProbedNode> nodes = new HashMap<>();
+  private long round;
+  private int blindRounds;
+  private long blameFrom;
+  private double noise;
+
+  DomainDetector(Findings findings) {
+    this.findings = findings;
+  }
+
+  /** Says who there is. What is known of those who stay is kept. */
+  void watch(List<WatchedNode> all) {
+    Stream.concat(racks.values().stream(), machines.values().stream())
+        .forEach(
+            domain -> {
+              domain.members.clear();
+              domain.machines.clear();
+            });
+    Map<WatchedNode, ProbedNode> before = nodes;
+    nodes = new HashMap<>();
+    all.forEach(node -> add(before.computeIfAbsent(node, ProbedNode::new)));
+    racks.values().removeIf(it -> it.members.isEmpty());
+    machines.values().removeIf(it -> it.members.isEmpty());
+  }
+
+  private void add(ProbedNode member) {
+    WatchedNode node = member.node;
+    nodes.put(node, member);
+    FailureDomain rack = racks.computeIfAbsent(node.rack(), it -> new FailureDomain(it, it));
+    FailureDomain machine =
+        machines.computeIfAbsent(
+            TimeWire.machine(node.address().host(), node.rack()),
+            it -> new FailureDomain(it, node.rack()));
+    if (machine.members.isEmpty()) {
+      rack.machines.add(machine);
+    }
+    rack.members.add(member);
+    machine.members.add(member);
+  }
+
+  /** Judges the round that has ended, and says whom to probe in the next. */
+  List<ProbedNode> nextRound() {
+    round++;
+    noise *= NOISE_KEPT;
+    boolean counts = hearsMostRacks() && round >= blameFrom;
+    var targets = new ArrayList<ProbedNode>();
+    for (FailureDomain rack : racks.values()) {
+      judge(rack, counts);
+      for (FailureDomain machine : rack.machines) {
+        if (rack.silence == null) {
+          machine.longestStall = Math.max(stallOf(machine), stallOf(rack));
+          machine.stalledAt = Math.max(machine.stalledAt, rack.stalledAt);
+          judge(machine, counts);
+        } else if (machine.silence != null && !machine.silence.isSuspected()) {
+          machine.silence = null; // it is the rack's
+        }
+      }
+      rack.members.forEach(ProbedNode::endRound);
+      chooseTargets(rack, targets);
+    }
+    targets.forEach(ProbedNode::probed);
+    suspicions.removeIf(it -> !it.isSuspected() || isOld(it));
+    return targets;
+  }
+
+  /** Another node, or a call, has found the domain silent or not. One answer outweighs the rest. */
+  void observed(DomainSilence silence, boolean answers) {
+    silence.isSeconded |= !answers;
+    if (answers) {
+      silence.stage = Stage.DISMISSED;
+    }
+  }
+
+  SilentNodes silentNodes() {
+    if (suspicions.isEmpty()) {
+      return SilentNodes.NONE;
+    }
+    List<DomainSilence> lost = suspicions.stream().filter(it -> it.stage == Stage.LOST).toList();
+    return new SilentNodes(
+        addressesOf(suspicions), addressesOf(lost), racksOf(suspicions), racksOf(lost));
+  }
+
+  /** A file node that answers from each rack that does. */
+  Stream<WatchedNode> observers() {
+    return racks.values().stream()
+        .filter(rack -> rack.silence == null)
+        .flatMap(
+            rack ->
+                rack.members.stream()
+                    .filter(it -> it.node.isFileNode() && it.answeredWithin(0))
+                    .limit(1))
+        .map(it -> it.node);
+  }
+
+  /** Racks come back one by one from a trouble that most had, so the last get as long again. */
+  private boolean hearsMostRacks() {
+    int heard = 0;
+    int present = 0;
+    for (FailureDomain rack : racks.values()) {
+      heard += rack.any(ProbedNode::isHeard) ? 1 : 0;
+      present += rack.any(DomainDetector::isPresent) ? 1 : 0;
+    }
+    blindRounds = 2 * heard > present ? 0 : Math.min(blindRounds + 1, LONGEST_STALL);
+    excuse(blindRounds);
+    return blindRounds == 0;
+  }
+
+  /** Says that the observer has seen nothing for so many rounds' time, as when it was paused. */
+  void excuse(long rounds) {
+    if (rounds >= ROUNDS_TO_GIVE_UP) {
+      blameFrom = Math.max(blameFrom, round + Math.min(rounds, LONGEST_STALL));
+    }
+  }
+
+  private void judge(FailureDomain domain, boolean counts) {
+    DomainSilence silence = domain.silence;
+    if (domain.any(ProbedNode::isHeard)) {
+      if (silence != null) {
+        end(silence);
+      }
+    } else if (silence != null || isInDoubt(domain)) {
+      domain.silence = silence == null ? new DomainSilence(domain, round) : silence;
+      if (isOld(domain.silence)) {
+        domain.silence.stage = Stage.DISMISSED;
+      }
+      if (counts) {
+        advance(domain.silence);
+      }
+    }
+  }
+
+  private void advance(DomainSilence silence) {
+    silence.rounds++;
+    double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
+    if (silence.stage == Stage.BRIEF && silence.rounds >= (int) (ROUNDS_TO_SUSPECT * stretch)) {
+      silence.stage = Stage.SUSPECTED;
+      suspicions.add(silence);
+      findings.suspected(silence);
+    }
+    // One that has raised a false alarm must outlast that, however often it flaps.
+    int limit = (int) (ROUNDS_TO_GIVE_UP * stretch) + stallOf(silence.domain);
+    if (silence.stage == Stage.SUSPECTED && silence.isSeconded && silence.rounds >= limit) {
+      silence.stage = Stage.LOST;
+      findings.lost(silence);
+    }
+  }
+
+  private void end(DomainSilence silence) {
+    FailureDomain domain = silence.domain;
+    domain.silence = null;
+    long lasted = round - silence.beganAt;
+    if (silence.isSudden && silence.rounds < ROUNDS_TO_GIVE_UP) {
+      noise = Math.max(noise, silence.rounds);
+    } else if (silence.isSudden && lasted <= LONGEST_STALL) {
+      domain.longestStall = Math.max(stallOf(domain), (int) lasted);
+      domain.stalledAt = round;
+    }
+    findings.ended(silence);
+    silence.stage = Stage.DISMISSED;
+  }
+
+  /** One that has long been away casts no doubt on its neighbours. */
+  private static boolean isPresent(ProbedNode node) {
+    return node.answeredWithin(ROUNDS_TO_DISMISS);
+  }
+
+  private static boolean isInDoubt(FailureDomain domain) {
+    return domain.any(it -> it.isAwaited() && isPresent(it));
+  }
+
+  private int stallOf(FailureDomain domain) {
+    return round - domain.stalledAt < STALL_REMEMBERED ? domain.longestStall : 0;
+  }
+
+  private boolean isOld(DomainSilence silence) {
+    return round - silence.beganAt > ROUNDS_TO_DISMISS;
+  }
+
+  /**
+   * Where a node has lately missed a probe, all that could vouch for it are probed. Otherwise those
+   * that answer take turns, and those that have long been away are tried now and then.
+   */
+  private void chooseTargets(FailureDomain rack, List<ProbedNode> targets) {
+    int size = rack.members.size();
+    for (int due = Math.ceilDiv(size, ROUNDS_FOR_ALL), seen = 0; due > 0 && seen < size; seen++) {
+      rack.turn = (rack.turn + 1) % size;
+      if (rack.silence == null && rack.members.get(rack.turn).answeredWithin(0)) {
+        targets.add(rack.members.get(rack.turn));
+        due--;
+      }
+    }
+    boolean triesTheAbsent = round % (2 * ROUNDS_FOR_ALL) == 0;
+    for (FailureDomain machine : rack.machines) {
+      boolean isInDoubt = rack.silence != null || isInDoubt(machine);
+      for (ProbedNode member : machine.members) {
+        if (isPresent(member)
+            ? isInDoubt
+            : triesTheAbsent || !member.isAwaited()) {
+          targets.add(member);
+        }
+      }
+    }
+  }
+
+  private static Set<String> addressesOf(List<DomainSilence> silences) {
+    return silences.stream()
+        .flatMap(it -> it.nodes.stream())
+        .map(it -> it.address().toString())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> racksOf(List<DomainSilence> silences) {
+    return silences.stream()
+        .filter(it -> it.domain.isRack())
+        .map(it -> it.domain.rack)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,55 @@
+package io.refloat.coordinator.detection;
+
+import java.util.List;
+
+/** One silence of a {@link FailureDomain}, from the first probe that it missed to its next echo. */
+final class DomainSilence {
+  /** Nodes that miss their first probes within so many rounds fell silent together. */
+  private static final int TOGETHER = 2;
+
+  /** So many processes do not pause together by chance, even if all are busy servers. */
+  private static final int BEYOND_CHANCE = 8;
+
+  enum Stage {
+    BRIEF,
+    /** Other nodes have been asked whether they hear it. */
+    SUSPECTED,
+    LOST,
+    /** It is left to the {@link FailureDetector}, which judges each server by itself. */
+    DISMISSED
+  }
+
+  final FailureDomain domain;
+
+  /** As they were at its start, since a server that is evicted leaves its domain. */
+  final List<WatchedNode> nodes;
+
+  final long beganAt;
+
+  /** Whether it began as the loss of the whole domain would. */
+  final boolean isSudden;
+
+  Stage stage;
+
+  /** Those in which most racks answered. */
+  int rounds;
+
+  /** Whether a node elsewhere has found it silent too. */
+  boolean isSeconded;
+
+  DomainSilence(FailureDomain domain, long round) {
+    this.domain = domain;
+    beganAt = round;
+    nodes = domain.members.stream().filter(ProbedNode::wasEverHeard).map(it -> it.node).toList();
+    // A node that was away already says nothing: one pause of the last would pass for a loss.
+    List<ProbedNode> fallen =
+        domain.members.stream().filter(it -> it.answeredWithin(TOGETHER)).toList();
+    isSudden =
+        fallen.size() >= (fallen.stream().anyMatch(it -> it.node.isFileNode()) ? 2 : BEYOND_CHANCE);
+    stage = isSudden ? Stage.BRIEF : Stage.DISMISSED;
+  }
+
+  boolean isSuspected() {
+    return stage == Stage.SUSPECTED || stage == Stage.LOST;
+  }
+}

@@ -1,0 +1,128 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Environment;
+import io.refloat.environment.SilenceFeed;
+import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Runs a {@link DomainDetector} for as long as a coordinator's process lives, active or not, and
+ * away from the core's thread. Safe to use from any thread.
+ */
+public final class DomainWatch implements AutoCloseable {
+  private static final int ROUNDS_PER_LISTING = 8;
+
+  private final Environment environment;
+  private final Network network;
+  private final Timeouts timeouts;
+  private final Supplier<List<WatchedNode>> topology;
+  private final SilenceFeed feed;
+  private final SecondOpinions opinions;
+  private final DomainMetrics metrics;
+  private volatile boolean closed;
+
+  // Guarded by this.
+  private final DomainDetector detector = new DomainDetector(new Findings());
+  private List<WatchedNode> watched = List.of();
+  private long rounds;
+
+  /** What it finds goes to {@code feed}. Storage without file nodes leaves it with nothing to do. */
+  public DomainWatch(
+      Address own,
+      Supplier<List<WatchedNode>> topology,
+      SilenceFeed feed,
+      Environment environment,
+      Network network,
+      Timeouts timeouts) {
+    this.environment = environment;
+    this.network = network;
+    this.timeouts = timeouts;
+    this.topology = topology;
+    this.feed = feed;
+    opinions = new SecondOpinions(own, network, timeouts);
+    metrics = new DomainMetrics(environment, timeouts);
+    runRoundAfter(timeouts.probeInterval());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void runRoundAfter(Duration pause) {
+    long start = environment.nanos();
+    if (!closed) {
+      environment.after(pause, () -> runRound(environment.since(start).minus(pause)));
+    }
+  }
+
+  private void runRound(Duration late) {
+    List<ProbedNode> targets;
+    SilentNodes silent;
+    synchronized (this) {
+      if (watched.isEmpty() || ++rounds % ROUNDS_PER_LISTING == 0) {
+        list();
+      }
+      runRoundAfter(watched.isEmpty() ? timeouts.late() : timeouts.probeInterval());
+      detector.excuse(late.toNanos() / timeouts.probeInterval().toNanos());
+      targets = detector.nextRound();
+      silent = detector.silentNodes();
+      if (opinions.isRehearsalDue(rounds)) {
+        List<WatchedNode> observers = detector.observers().toList();
+        environment.start("rehearse-observers", () -> opinions.rehearse(observers));
+      }
+    }
+    for (ProbedNode target : targets) {
+      network.probe(target.node.address(), () -> echoed(target));
+    }
+    feed.publish(silent);
+  }
+
+  private synchronized void list() {
+    List<WatchedNode> now = topology.get();
+    // A node of an older build answers no probes, and so could not vouch for its rack.
+    if (!network.version().allows(ClusterVersion.V6)
+        || now.stream().noneMatch(WatchedNode::isFileNode)) {
+      now = List.of();
+    }
+    if (!now.equals(watched)) {
+      watched = now;
+      detector.watch(now);
+      metrics.showRacksOf(now);
+    }
+  }
+
+  private synchronized void echoed(ProbedNode node) {
+    node.echoed();
+  }
+
+  private synchronized void observed(DomainSilence silence, boolean answers) {
+    detector.observed(silence, answers);
+  }
+
+  private final class Findings implements DomainDetector.Findings {
+    @Override
+    public void suspected(DomainSilence silence) {
+      List<WatchedNode> observers = detector.observers().toList();
+      environment.start(
+          "ask-observers",
+          () -> opinions.ask(observers, silence.nodes, answers -> observed(silence, answers)));
+    }
+
+    @Override
+    public void lost(DomainSilence silence) {
+      metrics.lost(silence);
+    }
+
+    @Override
+    public void ended(DomainSilence silence) {
+      metrics.ended(silence);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
+import io.refloat.protocol.probes.Observations;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Finds out whether nodes that miss this coordinator's probes are silent in other ways too. File
+ * nodes elsewhere probe them, since the fault may lie in one link. They are also called, since a
+ * firewall may have begun to drop only datagrams.
+ */
+record SecondOpinions(Address own, Network network, Timeouts timeouts) {
+  private static final int OBSERVERS = 3;
+  private static final int CALLED = 3;
+  private static final int ROUNDS_PER_REHEARSAL = 30 * Timeouts.PROBES_PER_SILENCE;
+  private static final int FIRST_REHEARSAL = Timeouts.PROBES_PER_SILENCE / 2;
+
+  /** Tells {@code verdict}, any number of times, whether one of the {@code silent} has answered. */
+  void ask(List<WatchedNode> observers, List<WatchedNode> silent, Consumer<Boolean> verdict) {
+    List<Address> targets =
+        silent.stream()
+            .sorted(Comparator.comparing(it -> !it.isFileNode()))
+            .map(WatchedNode::address)
+            .limit(Observations.MOST_ADDRESSES - 1)
+            .toList();
+    // An observer that does not hear us either may be deaf.
+    List<Address> probed = Stream.concat(targets.stream(), Stream.of(own)).toList();
+    Duration wait = timeouts.probeInterval().multipliedBy(3).dividedBy(2);
+    for (WatchedNode observer : observers.stream().limit(OBSERVERS).toList()) {
+      Observations.ask(network, observer.address(), probed, wait, timeouts.late())
+          .thenAccept(
+              answered -> {
+                if (!answered.isEmpty()) {
+                  verdict.accept(answered.stream().anyMatch(targets::contains));
+                }
+              });
+    }
+    for (Address target : targets.stream().limit(CALLED).toList()) {
+      NodeVersions.ask(network, target, timeouts.late())
+          .thenAccept(answer -> answer.ifPresent(_ -> verdict.accept(true)));
+    }
+  }
+
+  boolean isRehearsalDue(long round) {
+    return round % ROUNDS_PER_REHEARSAL == FIRST_REHEARSAL;
+  }
+
+  /** A first call of its kind loads classes at both ends, for longer than a verdict can wait. */
+  void rehearse(List<WatchedNode> observers) {
+    observers.forEach(it -> ask(List.of(it), List.of(it), _ -> {}));
+  }
+}

@@ -1,0 +1,169 @@
+package io.refloat.coordinator.detection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.SilenceFeed;
+import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.probes.Observations;
+import io.refloat.simulation.Links;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Racks a to d each have one machine, with a server and a file node. All times are virtual. */
+class DomainWatchTest {
+  private final Map<WatchedNode, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final SilenceFeed feed = new SilenceFeed();
+  private final Set<String> everLost = new HashSet<>();
+  private final Set<String> droppingDatagrams = new HashSet<>();
+
+  @Test
+  void aRackIsSuspectedThenLostAndTheHintIsWithdrawnInTheEnd() {
+    run(
+        simulation -> {
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 105);
+          assertThat(feed.current())
+              .isEqualTo(new SilentNodes(Set.of("d:1", "d:2"), Set.of(), Set.of("d"), Set.of()));
+          sleep(simulation, 100);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+          sleep(simulation, 4_000);
+          assertThat(feed.current()).isEqualTo(SilentNodes.NONE);
+
+          each(in("d"), SimulatedNode::resume);
+          sleep(simulation, 1_000);
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 205);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
+  @Test
+  void aFirewallThatDropsOnlyDatagramsGetsNobodyGivenUp() {
+    droppingDatagrams.add("c");
+    run(
+        simulation -> {
+          droppingDatagrams.add("d");
+          sleep(simulation, 10_000);
+          assertThat(everLost).isEmpty();
+          assertThat(feed.current()).isEqualTo(SilentNodes.NONE);
+        });
+  }
+
+  @Test
+  void aServersPauseBesideAFileNodeThatWasDownAlreadyIsNoLoss() {
+    run(
+        simulation -> {
+          each(in("d").and(WatchedNode::isFileNode), SimulatedNode::kill);
+          sleep(simulation, 300);
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 2_000);
+          assertThat(everLost).isEmpty();
+        });
+  }
+
+  @Test
+  void halfOfTheRacksAreNotGivenUp() {
+    run(
+        simulation -> {
+          each(in("c").or(in("d")), SimulatedNode::pause);
+          sleep(simulation, 20_000);
+          assertThat(everLost).isEmpty();
+        });
+  }
+
+  @Test
+  void tenMinutesInWhichEveryLinkLosesATenthOfItsPacketsGetNobodyGivenUp() {
+    run(
+        simulation -> {
+          simulation.links().set(new Links.Weather(0.1, 0, 0, Duration.ZERO));
+          sleep(simulation, 600_000);
+          assertThat(everLost).isEmpty();
+        });
+  }
+
+  @Test
+  void briefStallsMakeTheLimitLongerForAWhile() {
+    run(
+        simulation -> {
+          stall(simulation, "b", 130);
+          stall(simulation, "c", 250);
+          assertThat(everLost).isEmpty();
+
+          sleep(simulation, 20_000);
+          stall(simulation, "d", 250);
+          assertThat(everLost).containsExactlyInAnyOrder("d:1", "d:2");
+        });
+  }
+
+  private void stall(Simulation simulation, String rack, int millis) throws InterruptedException {
+    each(in(rack), SimulatedNode::pause);
+    sleep(simulation, millis);
+    each(in(rack), SimulatedNode::resume);
+    sleep(simulation, 200);
+  }
+
+  private void run(Simulation.Script script) {
+    feed.subscribe(it -> everLost.addAll(it.lost()));
+    Simulation.run(
+        1,
+        simulation -> {
+          for (String rack : List.of("a", "b", "c", "d")) {
+            start(simulation, new WatchedNode(new Address(rack, 1), rack, false));
+            start(simulation, new WatchedNode(new Address(rack, 2), rack, true));
+          }
+          var own = new Address("a", 3);
+          SimulatedNode node = start(simulation, new WatchedNode(own, "a", false));
+          node.network().version().learn(ClusterVersion.V6);
+          List<WatchedNode> all = List.copyOf(nodes.keySet());
+          try (var _ = new DomainWatch(own, () -> all, feed, node, firewalled(node), Timeouts.DEFAULT)) {
+            sleep(simulation, 2_000);
+            script.run(simulation);
+          }
+        });
+  }
+
+  private SimulatedNode start(Simulation simulation, WatchedNode watched) {
+    SimulatedNode node = simulation.node(watched.address().host());
+    Routes routes = NodeVersions.addTo(new Routes(), node.network().version());
+    node.network().listen(watched.address(), Observations.addTo(routes, firewalled(node), node));
+    nodes.put(watched, node);
+    return node;
+  }
+
+  private Network firewalled(SimulatedNode node) {
+    return Reflection.newProxy(
+        Network.class,
+        (_, method, arguments) ->
+            method.getName().equals("probe") && droppingDatagrams.contains(((Address) arguments[0]).host())
+                ? null
+                : method.invoke(node.network(), arguments));
+  }
+
+  private static Predicate<WatchedNode> in(String rack) {
+    return it -> it.rack().equals(rack);
+  }
+
+  private void each(Predicate<WatchedNode> which, Consumer<SimulatedNode> fault) {
+    nodes.keySet().stream().filter(which).map(nodes::get).forEach(fault);
+  }
+
+  private static void sleep(Simulation simulation, int millis) throws InterruptedException {
+    simulation.driver().sleep(Duration.ofMillis(millis));
+  }
+}
