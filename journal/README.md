@@ -137,6 +137,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The main job on the tables that a metrics company has](drill-real-tables.md)
 - [A probe that can show half a second](drill-cheap-probe.md)
 - [False alarms, and why a cut of 1.5 s costs 3.4](stall-cost-of-a-cut.md)
+- [Two long waits, traced: an outage of 20 s, and expiry 106 s late](two-long-waits.md)
 - [One drill on many machines](drill-members.md)
 - [Starting quickly, and building only when needed](cli-launcher.md)
 - [A release, and many nodes on a real machine](deploy-machines.md)

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param draining how long its calls are given to end when it is closed
  */
-record GrpcListener(Address address, Server server, Duration draining, Runnable onClose) implements Network.Listener {
+record GrpcListener(Address address, Server server, Duration draining, Runnable onClose)
+    implements Network.Listener {
   @Override
   public void close() {
     onClose.run();

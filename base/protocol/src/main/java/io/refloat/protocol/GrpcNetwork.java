@@ -1,8 +1,5 @@
 package io.refloat.protocol;
 
-import org.slf4j.LoggerFactory;
-import io.refloat.environment.Environment;
-import io.refloat.protocol.probes.ProbePort;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
@@ -33,11 +30,13 @@ import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.paths.PeerPaths;
+import io.refloat.protocol.probes.ProbePort;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.ProcessCredentials;
 import io.refloat.protocol.security.TlsCredentials;
@@ -59,6 +58,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
 public final class GrpcNetwork implements Network {
@@ -220,7 +220,8 @@ public final class GrpcNetwork implements Network {
       Throwable why = Objects.requireNonNullElse(e.getCause(), e);
       throw new UncheckedIOException("cannot listen on " + address + ": " + why.getMessage(), e);
     }
-    return new GrpcListener(new Address(address.host(), server.getPort()), server, draining, () -> {});
+    return new GrpcListener(
+        new Address(address.host(), server.getPort()), server, draining, () -> {});
   }
 
   private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {

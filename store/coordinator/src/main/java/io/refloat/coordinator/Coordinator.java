@@ -1,25 +1,24 @@
 package io.refloat.coordinator;
 
-import io.refloat.protocol.admin.LocateRequest;
-import io.refloat.procedure.Engine;
-import io.refloat.coordinator.core.TermMetrics;
-import io.refloat.coordinator.detection.DomainWatch;
-import io.refloat.coordinator.detection.ClusterTopology;
-import io.refloat.environment.ClusterVersion;
-import io.refloat.environment.SilenceFeed;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.core.TermMetrics;
+import io.refloat.coordinator.detection.ClusterTopology;
+import io.refloat.coordinator.detection.DomainWatch;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.procedure.Engine;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.runner.Runner;
@@ -32,6 +31,7 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
@@ -214,7 +214,8 @@ public final class Coordinator implements AutoCloseable {
           environment.start("resign", () -> started.join().close());
         };
     var next =
-        new CoordinatorLeader(term, settings, clocks, known::all, topology, stop, () -> leadership.set(null));
+        new CoordinatorLeader(
+            term, settings, clocks, known::all, topology, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }

@@ -1,6 +1,5 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
@@ -17,6 +16,7 @@ import io.refloat.coordinator.assignment.WalSplitPlanner;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.detection.LivenessMonitor;

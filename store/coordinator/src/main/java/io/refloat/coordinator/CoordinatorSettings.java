@@ -55,7 +55,8 @@ public record CoordinatorSettings(
         USUAL_SHORT_TAIL_BYTES,
         BalancerSettings.DEFAULT,
         false,
-        ClusterVersion.NEWEST, false);
+        ClusterVersion.NEWEST,
+        false);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
@@ -69,7 +70,8 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
@@ -83,7 +85,8 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
@@ -97,7 +100,8 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
@@ -111,7 +115,8 @@ public record CoordinatorSettings(
         bytes,
         balancer,
         trustClocks,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
@@ -125,7 +130,8 @@ public record CoordinatorSettings(
         shortTailBytes,
         other,
         trustClocks,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withTrustClocks(boolean trust) {
@@ -139,7 +145,8 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trust,
-        firstVersion, onlyCountVerdicts);
+        firstVersion,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withFirstVersion(ClusterVersion version) {
@@ -153,12 +160,23 @@ public record CoordinatorSettings(
         shortTailBytes,
         balancer,
         trustClocks,
-        version, onlyCountVerdicts);
+        version,
+        onlyCountVerdicts);
   }
 
   public CoordinatorSettings withOnlyCountVerdicts(boolean onlyCount) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trustClocks, firstVersion, onlyCount);
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        snapshotEvery,
+        shortTailBytes,
+        balancer,
+        trustClocks,
+        firstVersion,
+        onlyCount);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

@@ -1,11 +1,10 @@
 package io.refloat.coordinator;
 
-import io.refloat.environment.ClusterVersion;
 import io.refloat.coordinator.detection.ClusterTopology;
-import java.util.Set;
-import io.refloat.environment.SilentNodes;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerStatus;
@@ -16,13 +15,15 @@ import io.refloat.protocol.admin.CoordinatorIdentity;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a standby take over as soon as the active coordinator's process, machine or rack is gone, rather than when
- * its log has been silent for long enough. The log gives that process's address as its name.
+ * Lets a standby take over as soon as the active coordinator's process, machine or rack is gone,
+ * rather than when its log has been silent for long enough. The log gives that process's address as
+ * its name.
  *
  * <p>It also takes over from one that says that it hardly runs, if this process runs well, and from
  * one that no server has found, if callers who cannot find it come here.

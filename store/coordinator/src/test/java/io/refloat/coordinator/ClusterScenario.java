@@ -1,11 +1,11 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.ClusterTopology;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.gc.UnreferencedFiles;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
@@ -142,7 +142,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
             new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
             List::of,
             new ClusterTopology(storage, List::of),
- Assertions::fail,
+            Assertions::fail,
             () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);

@@ -1,12 +1,12 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.ClusterTopology;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.recovery.RecoverServer;
@@ -171,7 +171,7 @@ class LargeClusterTest {
         new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
         List::of,
         new ClusterTopology(storage, List::of),
- Assertions::fail,
+        Assertions::fail,
         () -> {});
   }
 

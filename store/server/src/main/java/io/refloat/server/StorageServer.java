@@ -1,6 +1,5 @@
 package io.refloat.server;
 
-import io.refloat.protocol.probes.SilenceReports;
 import io.refloat.backup.FileCopier;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
@@ -9,6 +8,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.probes.SilenceReports;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.lifecycle.TimeChecks;

@@ -136,7 +136,8 @@ final class SimulatedNetwork implements Network {
 
   @Override
   public void probe(Address to, Runnable onEcho) {
-    Runnable echo = () -> links.send(to.host(), node.host(), () -> node.after(Duration.ZERO, onEcho));
+    Runnable echo =
+        () -> links.send(to.host(), node.host(), () -> node.after(Duration.ZERO, onEcho));
     links.send(
         node.host(),
         to.host(),

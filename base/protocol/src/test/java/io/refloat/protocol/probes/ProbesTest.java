@@ -63,7 +63,8 @@ class ProbesTest {
     var feed = new SilenceFeed();
     Timeouts timeouts = Timeouts.DEFAULT.withSilence(Duration.ofSeconds(1));
     var reports = new SilenceReports(feed, Environment.system(), timeouts);
-    var silent = new SilentNodes(Set.of("a:1", "b:1"), Set.of("a:1"), Set.of("a", "b"), Set.of("a"));
+    var silent =
+        new SilentNodes(Set.of("a:1", "b:1"), Set.of("a:1"), Set.of("a", "b"), Set.of("a"));
     var seen = new CopyOnWriteArrayList<SilentNodes>();
     feed.subscribe(seen::add);
 

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.node;
 
-import io.refloat.protocol.probes.Observations;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -10,6 +9,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.probes.Observations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.refloat.coordinator.detection;
 
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.NodePlace;
+import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.storage.SharedStorage;
 import java.util.List;
 import java.util.function.Supplier;

@@ -6,11 +6,11 @@ import io.refloat.environment.Timeouts;
 import io.refloat.protocol.TimeWire;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -251,9 +251,7 @@ final class DomainDetector {
     for (FailureDomain machine : rack.machines) {
       boolean isInDoubt = rack.silence != null || isInDoubt(machine);
       for (ProbedNode member : machine.members) {
-        if (isPresent(member)
-            ? isInDoubt
-            : triesTheAbsent || !member.isAwaited()) {
+        if (isPresent(member) ? isInDoubt : triesTheAbsent || !member.isAwaited()) {
           targets.add(member);
         }
       }

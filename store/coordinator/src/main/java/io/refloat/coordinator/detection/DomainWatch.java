@@ -32,7 +32,9 @@ public final class DomainWatch implements AutoCloseable {
   private List<WatchedNode> watched = List.of();
   private long rounds;
 
-  /** What it finds goes to {@code feed}. Storage without file nodes leaves it with nothing to do. */
+  /**
+   * What it finds goes to {@code feed}. Storage without file nodes leaves it with nothing to do.
+   */
   public DomainWatch(
       Address own,
       Supplier<List<WatchedNode>> topology,

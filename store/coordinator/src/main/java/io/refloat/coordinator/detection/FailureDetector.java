@@ -208,7 +208,11 @@ public final class FailureDetector {
   /** Whether it is gone, or well on its way to being declared dead. */
   public boolean isSuspect(IncarnationId server) {
     ServerHealth health = servers.get(server);
-    return health == null || health.isJoining() || health.isLate(clock) || suspected.contains(server) || isAiling(health);
+    return health == null
+        || health.isJoining()
+        || health.isLate(clock)
+        || suspected.contains(server)
+        || isAiling(health);
   }
 
   /** The live servers whose signs of life are overdue. */

@@ -1,9 +1,6 @@
 package io.refloat.coordinator.detection;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
-import java.util.List;
-import io.refloat.environment.SilentNodes;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -11,8 +8,11 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
+import io.refloat.environment.SilentNodes;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Feeds the {@link FailureDetector} during one term, and carries out its verdicts and those of the
@@ -30,7 +30,8 @@ public final class LivenessMonitor {
   private boolean probing;
   private boolean askingCatalog;
 
-  public LivenessMonitor(Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology) {
+  public LivenessMonitor(
+      Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology) {
     this.topology = topology;
     this.term = term;
     this.detector = detector;

@@ -131,7 +131,8 @@ class DomainWatchTest {
           SimulatedNode node = start(simulation, new WatchedNode(own, "a", false));
           node.network().version().learn(ClusterVersion.V6);
           List<WatchedNode> all = List.copyOf(nodes.keySet());
-          try (var _ = new DomainWatch(own, () -> all, feed, node, firewalled(node), Timeouts.DEFAULT)) {
+          try (var _ =
+              new DomainWatch(own, () -> all, feed, node, firewalled(node), Timeouts.DEFAULT)) {
             sleep(simulation, 2_000);
             script.run(simulation);
           }
@@ -150,7 +151,8 @@ class DomainWatchTest {
     return Reflection.newProxy(
         Network.class,
         (_, method, arguments) ->
-            method.getName().equals("probe") && droppingDatagrams.contains(((Address) arguments[0]).host())
+            method.getName().equals("probe")
+                    && droppingDatagrams.contains(((Address) arguments[0]).host())
                 ? null
                 : method.invoke(node.network(), arguments));
   }

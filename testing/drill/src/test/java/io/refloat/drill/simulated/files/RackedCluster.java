@@ -54,14 +54,22 @@ final class RackedCluster {
     this.simulation = simulation;
     var knobs =
         new FileServiceKnobs(
-            RACKS, SERVERS, RACKS, Duration.ofMillis(1), Duration.ofMinutes(1), Duration.ZERO, 1, Timeouts.DEFAULT);
+            RACKS,
+            SERVERS,
+            RACKS,
+            Duration.ofMillis(1),
+            Duration.ofMinutes(1),
+            Duration.ZERO,
+            1,
+            Timeouts.DEFAULT);
     files = new SimulatedFileService(simulation, knobs, scratch);
     SimulatedNode driver = simulation.driver();
     client = RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, driver.network(), driver);
   }
 
   /** Afterwards every shard must serve, with each increment applied once. */
-  static void run(long seed, Path scratch, UnaryOperator<CoordinatorSettings> adjust, Script script) {
+  static void run(
+      long seed, Path scratch, UnaryOperator<CoordinatorSettings> adjust, Script script) {
     Simulation.run(
         seed,
         simulation -> {
@@ -82,13 +90,20 @@ final class RackedCluster {
       String rack = at.host().replace("coordinator", "rack");
       var settings = adjust.apply(CoordinatorSettings.of(at.host(), rack, at));
       coordinators.add(
-          start(at.host(), rack, it -> Coordinator.start(settings, it, it.network(), files.connect(it))));
+          start(
+              at.host(),
+              rack,
+              it -> Coordinator.start(settings, it, it.network(), files.connect(it))));
     }
     for (StorageHost machine : files.fileNodes) {
-      var identity = new ServerIdentity(machine.name, machine.rack, new Address(machine.name, PORT));
+      var identity =
+          new ServerIdentity(machine.name, machine.rack, new Address(machine.name, PORT));
       var settings = ServerSettings.of(identity, COORDINATORS).withHeap(64 << 20);
       servers.add(
-          start(machine.name, machine.rack, it -> StorageServer.start(settings, it, it.network(), files.connect(it))));
+          start(
+              machine.name,
+              machine.rack,
+              it -> StorageServer.start(settings, it, it.network(), files.connect(it))));
     }
     awaitAllLive();
     var splits = OperationRequest.evenHexSplits(SERVERS);
