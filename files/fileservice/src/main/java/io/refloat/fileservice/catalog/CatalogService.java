@@ -186,6 +186,9 @@ public final class CatalogService {
   }
 
   private CompletableFuture<LocateReply> locateOnceLeading(LocateRequest request) {
+    if (!request.getSilentLeader().isEmpty()) {
+      member.suspect(Address.parse(request.getSilentLeader()));
+    }
     if (request.getWaitMillis() == 0) {
       return CompletableFuture.completedFuture(locate());
     }

@@ -202,14 +202,12 @@ final class CopyMaker {
     }
 
     private void gather() {
-      for (askMore(); grants.size() < CopyPlacement.COPIES && !answers.isExhausted(); askMore()) {
+      for (askMore(); grants.size() < CopyPlacement.COPIES && isAnyWorthAwaiting(); askMore()) {
         Optional<Answer<Ask, CreateReply>> answer =
             answers.next(patience().minus(environment.since(newsNanos)));
         if (answer.isPresent()) {
           take(answer.get());
-        } else if (countedOn.isEmpty()
-            && ((grants.size() >= CopyPlacement.MIN_COPIES && !needsAnotherRack())
-                || purpose == Purpose.REFUGE)) {
+        } else if (countedOn.isEmpty() && (hasEnough() || purpose == Purpose.REFUGE)) {
           return;
         } else {
           if (grants.isEmpty() || countedOn.isEmpty()) {
@@ -220,6 +218,15 @@ final class CopyMaker {
           countedOn.clear();
         }
       }
+    }
+
+    private boolean isAnyWorthAwaiting() {
+      return !answers.isExhausted()
+          && !(answers.awaited().stream().map(Ask::node).allMatch(nodes::isHinted) && hasEnough());
+    }
+
+    private boolean hasEnough() {
+      return grants.size() >= CopyPlacement.MIN_COPIES && !needsAnotherRack();
     }
 
     private Duration patience() {

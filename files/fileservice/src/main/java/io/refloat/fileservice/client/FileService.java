@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -60,7 +61,8 @@ public final class FileService implements SharedStorage {
   /** A page in which to look for one lost name, which thousands of salvages may each do. */
   private static final int NEIGHBOURS = 32;
 
-  private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final Set<ReplicatedLogWriter> writers =
+      Collections.synchronizedSet(new LinkedHashSet<>());
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final List<String> addresses;
   private final NodeDirectory nodes;
@@ -305,6 +307,13 @@ public final class FileService implements SharedStorage {
                     node ->
                         new StorageNode(node.getName(), StorageNode.FILE_NODE, node.getAddress())))
         .toList();
+  }
+
+  @Override
+  public void hint(SilentNodes whole) {
+    nodes.hint(whole);
+    names.catalog().hint(whole);
+    List.copyOf(writers).forEach(ReplicatedLogWriter::reconsider);
   }
 
   @Override

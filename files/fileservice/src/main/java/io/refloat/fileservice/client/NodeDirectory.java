@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.copysets.Copysets;
@@ -25,6 +26,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
@@ -52,6 +54,8 @@ final class NodeDirectory implements AutoCloseable {
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
   private volatile long loadedNanos;
+  private volatile SilentNodes hint = SilentNodes.NONE;
+  private volatile long rackSilentSinceNanos;
 
   NodeDirectory(
       Environment environment,
@@ -145,9 +149,42 @@ final class NodeDirectory implements AutoCloseable {
         && now.boot() == node.boot();
   }
 
-  /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */
+  /** Whether it is hinted at, or the catalog has not heard it lately. */
   boolean isSilent(FileNodeInfo node) {
-    return !node.alive() || view().overdue().contains(node.name());
+    return !node.alive() || view().overdue().contains(node.name()) || isHinted(node);
+  }
+
+  synchronized void hint(SilentNodes whole) {
+    if (!hint.suspectedRacks().containsAll(whole.suspectedRacks())) {
+      rackSilentSinceNanos = environment.nanos();
+      health.emptyBudget();
+    }
+    hint = whole;
+  }
+
+  /** Whether the hint names anything. */
+  boolean hasHint() {
+    SilentNodes now = hint;
+    return !now.suspected().isEmpty() || !now.suspectedRacks().isEmpty();
+  }
+
+  boolean isHinted(FileNodeInfo node) {
+    return isAmong(node, hint.suspectedRacks(), hint.suspected());
+  }
+
+  boolean isHintedLost(FileNodeInfo node) {
+    return isAmong(node, hint.lostRacks(), hint.lost());
+  }
+
+  private static boolean isAmong(FileNodeInfo node, Set<String> racks, Set<String> addresses) {
+    return racks.contains(node.rack())
+        || (!addresses.isEmpty() && addresses.contains(node.address().toString()));
+  }
+
+  /** Whether a rack has only just fallen silent, so that a recovery needs the catalog and disks. */
+  boolean isRecoveryDue() {
+    return !hint.suspectedRacks().isEmpty()
+        && environment.since(rackSilentSinceNanos).compareTo(timeouts.late()) < 0;
   }
 
   /** Completes if anyone is there. */

@@ -163,6 +163,11 @@ final class ReplicatedLogWriter implements LogWriter {
     }
   }
 
+  /** The hint has changed, so that even an idle writer may have to leave its segment. */
+  void reconsider() {
+    news.raise();
+  }
+
   /** Completes when the writer has stopped, for whatever reason. */
   CompletableFuture<@Nullable Void> ended() {
     return ended;
@@ -251,8 +256,11 @@ final class ReplicatedLogWriter implements LogWriter {
       leave();
       return;
     }
+    Optional<OpenSegment> clear = spares.takeIfHintedAt(streams.segment());
     List<FileNodeInfo> lagging = streams.lagging(Cost.NEW_SEGMENT);
-    if (!lagging.isEmpty()) {
+    if (clear.isPresent()) {
+      moveTo(clear.get());
+    } else if (!lagging.isEmpty()) {
       blame(lagging);
       // With no spare to go to, the slow copy is still the best hope.
       spares.takeAvoiding(lagging).ifPresent(this::moveTo);

@@ -32,6 +32,7 @@ final class SegmentAllocator {
   private static final int MAX_SPARES_A_ROUND = 6;
 
   private final Environment environment;
+  private final NodeDirectory nodes;
   private final NamespaceClient names;
   private final CopyMaker maker;
   private final CopyPlacement placement;
@@ -57,6 +58,7 @@ final class SegmentAllocator {
       Signal spareAdded,
       Consumer<StorageException> onFenced) {
     this.environment = nodes.environment();
+    this.nodes = nodes;
     this.names = names;
     this.maker = new CopyMaker(nodes);
     this.placement = new CopyPlacement(nodes);
@@ -67,9 +69,18 @@ final class SegmentAllocator {
     this.onFenced = onFenced;
   }
 
-  /** Makes the first spares on the calling thread, if it can, and goes on in the background. */
+  /**
+   * Makes the first spares on the calling thread, if it can, and goes on in the background. A log
+   * that a recovery may be waiting for gets only its first segment. Any other gets all, so that it
+   * can leave a rack without the catalog from its first append on.
+   */
   void start() {
-    tryRound();
+    if (nodes.hasHint()) {
+      attempt(() -> register(inUse(make(spares.need().orElseThrow()))));
+      work.raise();
+    } else {
+      attempt(this::runRound);
+    }
     environment.start("keeper of " + owner, this::run);
   }
 
@@ -127,7 +138,7 @@ final class SegmentAllocator {
     try {
       while (!stopping) {
         work.await(CHECK_EVERY);
-        if (!stopping && !tryRound()) {
+        if (!stopping && !attempt(this::runRound)) {
           environment.sleep(PAUSE_AFTER_FAILURE);
           work.raise();
         }
@@ -139,14 +150,23 @@ final class SegmentAllocator {
     }
   }
 
-  private boolean tryRound() {
+  /** For a segment that is needed at once, which would only have to be claimed. */
+  private static Made inUse(Made made) {
+    return new Made(made.need, made.segment.withUnused(false));
+  }
+
+  private void runRound() {
+    spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
     try {
-      spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
-      try {
-        replenish();
-      } finally {
-        recordSeals();
-      }
+      replenish();
+    } finally {
+      recordSeals();
+    }
+  }
+
+  private boolean attempt(Runnable business) {
+    try {
+      business.run();
       return true;
     } catch (StorageException e) {
       if (e.reason() == Reason.FENCED) {

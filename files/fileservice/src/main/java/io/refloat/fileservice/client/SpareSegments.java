@@ -63,7 +63,7 @@ final class SpareSegments {
         .filter(spare -> !couldBlockAFence(spare))
         .min(
             Comparator.<OpenSegment>comparingLong(
-                    spare -> count(spare, node -> !nodes.isUnchanged(node)))
+                    spare -> count(spare, node -> !nodes.isUnchanged(node) || nodes.isHinted(node)))
                 .thenComparingLong(spare -> count(spare, node -> racks.contains(node.rack())))
                 .thenComparingLong(
                     spare ->
@@ -87,8 +87,31 @@ final class SpareSegments {
         .map(this::take);
   }
 
+  /**
+   * Takes a spare that is clear of the hint, if {@code current} is not. It may have fewer copies
+   * only once a node has been given up.
+   */
+  Optional<OpenSegment> takeIfHintedAt(OpenSegment current) {
+    if (!nodes.hasHint() || count(current, nodes::isHinted) == 0) {
+      return Optional.empty();
+    }
+    int least =
+        count(current, nodes::isHintedLost) > 0
+            ? CopyPlacement.MIN_COPIES
+            : current.grants().size();
+    synchronized (this) {
+      return all()
+          .filter(spare -> spare.grants().size() >= least && isUsable(spare))
+          .findFirst()
+          .map(this::take);
+    }
+  }
+
   /** Removes the spares that would not serve any more, or that could now be placed better. */
   synchronized List<OpenSegment> takeStale() {
+    if (canYieldToRecovery()) {
+      return List.of();
+    }
     var stale = new ArrayList<OpenSegment>();
     if (successor != null
         && (isDoubtful(successor)
@@ -115,6 +138,9 @@ final class SpareSegments {
    * most four.
    */
   synchronized Optional<Need> need() {
+    if (canYieldToRecovery()) {
+      return Optional.empty();
+    }
     if (successor == null) {
       return Optional.of(new Need(true, node -> true));
     }
@@ -172,12 +198,27 @@ final class SpareSegments {
         && count(spare, nodes.health()::isUnproven) > 0;
   }
 
+  private boolean isUsable(OpenSegment spare) {
+    return !couldBlockAFence(spare)
+        && count(spare, node -> nodes.isSilent(node) || !nodes.isUnchanged(node)) == 0;
+  }
+
+  /** Or else every log of the cluster would replace its spares just when the fences are waiting. */
+  private boolean canYieldToRecovery() {
+    return nodes.isRecoveryDue()
+        && all().anyMatch(spare -> isUsable(spare) && count(spare, nodes.health()::isSuspect) == 0);
+  }
+
   private boolean areInOneZone(FileNodeInfo one, FileNodeInfo other) {
     return nodes.topology().areInOneZone(one.rack(), other.rack());
   }
 
   private boolean isDoubtful(OpenSegment spare) {
-    return count(spare, node -> nodes.health().anyInRackSince(node.rack(), spare.madeAtNanos()))
+    return count(
+            spare,
+            node ->
+                nodes.isHinted(node)
+                    || nodes.health().anyInRackSince(node.rack(), spare.madeAtNanos()))
         > 0;
   }
 

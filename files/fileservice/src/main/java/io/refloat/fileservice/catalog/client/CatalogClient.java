@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -90,6 +91,11 @@ public final class CatalogClient {
     } finally {
       finder.stopTelling(call.news);
     }
+  }
+
+  /** If the leader may be among them, has the other members look for themselves. Never blocks. */
+  public void hint(SilentNodes silent) {
+    finder.hint(silent);
   }
 
   /** What tells this catalog from every other. Waits for a leader, if it is not yet known. */

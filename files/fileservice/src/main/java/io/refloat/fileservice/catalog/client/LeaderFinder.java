@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.SilentNodes;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.VersionMismatchException;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -51,6 +53,10 @@ final class LeaderFinder {
   private long term;
   private @Nullable LeaderRoute leader;
   private long lastSearchNanos;
+  private final Map<Address, String> racks = new HashMap<>();
+
+  /** The leader, for as long as a hint says that it may be silent. */
+  private @Nullable Address hinted;
 
   LeaderFinder(Network network, Environment environment, List<Address> seeds, int catalog) {
     if (seeds.isEmpty()) {
@@ -104,15 +110,39 @@ final class LeaderFinder {
     ask(beginInquiries(members()));
   }
 
+  void hint(SilentNodes silent) {
+    if (suspect(silent)) {
+      environment.start("find the catalog's leader", this::search);
+    }
+  }
+
+  private synchronized boolean suspect(SilentNodes silent) {
+    Address member = leader == null ? hinted : leader.member();
+    boolean named =
+        member != null
+            && (silent.suspectedRacks().contains(racks.getOrDefault(member, ""))
+                || (silent.suspectedRacks().isEmpty()
+                    && silent.suspected().stream()
+                        .anyMatch(it -> Address.parse(it).host().equals(member.host()))));
+    hinted = named ? member : null;
+    if (named) {
+      inquiries.values().forEach(LocateThrottle::endSearch);
+    }
+    return named;
+  }
+
+  private synchronized LocateRequest request(Duration hold) {
+    return LocateRequest.newBuilder()
+        .setWaitMillis((int) hold.toMillis())
+        .setSilentLeader(Objects.toString(hinted, ""))
+        .build();
+  }
+
   private void ask(Map<Address, Duration> holds) {
     holds.forEach(
         (member, hold) ->
             network
-                .call(
-                    member,
-                    CatalogAdminGrpc.getLocateMethod(),
-                    LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
-                    PATIENCE)
+                .call(member, CatalogAdminGrpc.getLocateMethod(), request(hold), PATIENCE)
                 .whenComplete((reply, failure) -> heard(member, reply, failure)));
   }
 
@@ -163,6 +193,7 @@ final class LeaderFinder {
       }
       return;
     }
+    racks.put(member, reply.getRack());
     var active = new ClusterVersion(reply.getFormat());
     if (reply.getFormat() != 0 && !network.version().learn(active)) {
       // Servers and coordinators have no folder that would stop them from writing ours into it.

@@ -48,8 +48,8 @@ final class LocateThrottle {
   }
 
   /**
-   * A leader has been found. The member may die while it holds our call, and be back as the next
-   * leader before that has timed out, so the next search does not wait for it.
+   * A leader has been found, or lost. The member may die while it holds our call, and be back as
+   * the next leader before that has timed out, so the next search does not wait for it.
    */
   void endSearch() {
     underWay = false;

@@ -19,4 +19,7 @@ public interface GroupView {
   Optional<String> obstacle();
 
   VoterSet roster();
+
+  /** If that is its leader and does not answer, it stands for election early. Never blocks. */
+  void suspect(Address leader);
 }

@@ -101,6 +101,14 @@ public final class RaftMember implements GroupView, AutoCloseable {
   }
 
   @Override
+  public void suspect(Address leader) {
+    RatisInstance running = replica;
+    if (running != null) {
+      running.suspect(leader);
+    }
+  }
+
+  @Override
   public int catalogId() {
     return joined().catalogId();
   }

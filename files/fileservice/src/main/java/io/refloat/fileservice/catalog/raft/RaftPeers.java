@@ -128,6 +128,13 @@ final class RaftPeers {
         .thenApply(TermReply::getTerm);
   }
 
+  CompletableFuture<RaftPosition> logEndOf(Address member) {
+    var request = DescribeRequest.newBuilder().addAllGroup(group()).build();
+    return network
+        .call(member, CatalogPeerGrpc.getDescribeMethod(), request, quick())
+        .thenApply(reply -> RaftPosition.from(reply.getLast()));
+  }
+
   /** Now and then shows the leader that it can be called. Never blocks. */
   void callBack(Address leader) {
     if (callBacks.takeTurn(environment.nanos())) {

@@ -3,10 +3,12 @@ package io.refloat.fileservice.catalog.raft;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.state.CatalogChange;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionInfo;
@@ -43,10 +45,16 @@ final class RaftTuning {
    * Makes a division that has yet to start go by {@code timeout}. Ratis asks its properties anew at
    * each use, but has no way to give it others, hence the reflection.
    */
-  static void follow(ElectionTimeout timeout, OwnPauses pauses, RaftServer.Division division) {
+  static void follow(
+      ElectionTimeout timeout,
+      OwnPauses pauses,
+      BooleanSupplier leaderGone,
+      RaftServer.Division division) {
     try {
       field(division, "divisionProperties")
-          .set(division, new Adaptive(timeout, pauses, division.getInfo(), division.properties()));
+          .set(
+              division,
+              new Adaptive(timeout, pauses, leaderGone, division.getInfo(), division.properties()));
       // The first election has fixed timeouts of its own, and is the one on the coldest JVM.
       ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
     } catch (ReflectiveOperationException e) {
@@ -60,6 +68,21 @@ final class RaftTuning {
       field(division, "leaderStepDownWaitTime").set(division, millis(1000));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this version of Ratis keeps that wait elsewhere", e);
+    }
+  }
+
+  /** Begins with a trial vote. Ratis's public call for this skips that, and needs a live leader. */
+  static void standNow(RaftServer.Division division) {
+    try {
+      Method stand = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+      stand.setAccessible(true);
+      synchronized (division) { // as Ratis guards its changes of role
+        if (division.getInfo().isFollower() && division.getInfo().isAlive()) {
+          stand.invoke(division, false);
+        }
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this version of Ratis begins elections in another way", e);
     }
   }
 
@@ -109,11 +132,16 @@ final class RaftTuning {
   }
 
   private record Adaptive(
-      ElectionTimeout timeout, OwnPauses pauses, DivisionInfo member, DivisionProperties fixed)
+      ElectionTimeout timeout,
+      OwnPauses pauses,
+      BooleanSupplier leaderGone,
+      DivisionInfo member,
+      DivisionProperties fixed)
       implements DivisionProperties {
+    /** This is also how long a follower refuses trial votes after it has heard its leader. */
     @Override
     public TimeDuration minRpcTimeout() {
-      return millis(timeout.current().toMillis());
+      return millis(leaderGone.getAsBoolean() ? 0 : timeout.current().toMillis());
     }
 
     /** This is also how long a leader goes without replies before it steps down. */

@@ -48,6 +48,7 @@ final class RatisInstance implements AutoCloseable {
   private final RaftServer.Division division;
   private final RunFailure failure;
   private final VoteNonce nonce;
+  private final EarlyElection early;
 
   /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
   private final AtomicLong syncedTerm;
@@ -93,9 +94,11 @@ final class RatisInstance implements AutoCloseable {
             .build();
     try {
       this.division = server.getDivision(RaftNames.GROUP);
+      this.early = new EarlyElection(peers, this::term, () -> RaftTuning.standNow(division));
       RaftTuning.standAgainSoon(division);
       if (members.size() != 1) {
-        RaftTuning.follow(peers.electionTimeout(), peers.ownPauses(), division);
+        RaftTuning.follow(
+            peers.electionTimeout(), peers.ownPauses(), this::isVotingWithoutLeader, division);
       }
       server.start();
     } catch (IOException | RuntimeException e) {
@@ -175,6 +178,17 @@ final class RatisInstance implements AutoCloseable {
         term(), new RaftPosition(syncedTerm.get(), division.getRaftLog().getFlushIndex()));
   }
 
+  void suspect(Address leader) {
+    if (division.getInfo().isFollower() && leader().equals(Optional.of(leader))) {
+      early.suspect(leader, last());
+    }
+  }
+
+  /** Only a thread that has the turn can be casting a vote. Ratis's own timers never have it. */
+  private boolean isVotingWithoutLeader() {
+    return turn.isHeldByCurrentThread() && early.hasGivenUpOnLeader();
+  }
+
   long nonce() {
     return nonce.current();
   }
@@ -186,13 +200,18 @@ final class RatisInstance implements AutoCloseable {
           if (!request.getPreVote()) {
             nonce.require(shownNonce);
           }
-          return server.requestVote(request);
+          RequestVoteReplyProto vote = server.requestVote(request);
+          if (vote.getServerReply().getSuccess()) {
+            early.voted();
+          }
+          return vote;
         });
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
     return inTurn(
         () -> {
+          early.heardLeader();
           AppendEntriesReplyProto reply = server.appendEntries(request);
           if (reply.getServerReply().getSuccess()) {
             makeSureOf(lastIndexOf(request));

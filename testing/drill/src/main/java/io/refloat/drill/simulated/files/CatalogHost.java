@@ -43,6 +43,11 @@ final class CatalogHost extends StorageHost implements GroupView {
   }
 
   @Override
+  public void suspect(Address leader) {
+    consensus.hurry();
+  }
+
+  @Override
   public int catalogId() {
     return consensus.log().findFirst().map(first -> first.getBeginEra().getEra()).orElse(0);
   }

@@ -91,6 +91,21 @@ final class ConsensusModel {
     return Duration.ofMillis(simulation.random().nextLong(250, 600));
   }
 
+  /**
+   * Replaces a leader that has lost its majority, as soon as its followers could have called it.
+   */
+  void hurry() {
+    simulation
+        .driver()
+        .after(
+            Duration.ofMillis(simulation.random().nextLong(50, 100)),
+            () -> {
+              if (leader == null || !hasMajority(leader)) {
+                elect();
+              }
+            });
+  }
+
   /** Holds elections for as long as the simulation runs. */
   void start() {
     simulation.driver().after(LOOK_EVERY, () -> look(electionTimeout()));

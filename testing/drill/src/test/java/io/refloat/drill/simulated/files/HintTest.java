@@ -1,0 +1,112 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.environment.SilentNodes;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What clients of the file service make of the hint that a rack has fallen silent. */
+class HintTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 6", "5, 10"})
+  void aNewLogWaitsForNoNodeOfThatRack(int racks, int nodes) {
+    RepairScenario.run(
+        scratch,
+        racks,
+        nodes,
+        it -> {
+          it.write(1, 1);
+          String leaders = it.service.consensus.leader().orElseThrow().rack;
+          lose(it, leaders.equals("rack-1") ? "rack-2" : "rack-1");
+          assertThat(millisOf(it, () -> it.client.createLog(LOG).append(new byte[1]).join()))
+              .isLessThan(70);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "5, 10"})
+  void anIdleLogLeavesItAtOnce(int racks, int nodes) {
+    RepairScenario.run(
+        scratch,
+        racks,
+        nodes,
+        it -> {
+          LogWriter writer = it.client.createLog(LOG);
+          writer.append(new byte[1]).join();
+          it.driver.sleep(RepairScenario.SECOND);
+          Segment inUse =
+              it.segmentsOf(LOG).stream()
+                  .filter(open -> open.getAcknowledged() > 0)
+                  .findAny()
+                  .orElseThrow();
+          lose(it, it.node(inUse.getCopies(0).getNode()).rack);
+          it.driver.sleep(Duration.ofMillis(200));
+          assertThat(millisOf(it, () -> writer.append(new byte[1]).join())).isLessThan(20);
+        });
+  }
+
+  @Test
+  void logsAreFencedWithinAnElectionTimeoutThoughTheCatalogsLeaderWasThere() {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        it -> {
+          it.write(1, 1);
+          it.startLog(LOG, 5);
+          it.service.clients.getLast().pause();
+          lose(it, it.service.consensus.leader().orElseThrow().rack);
+          assertThat(
+                  millisOf(
+                      it, () -> assertThat(it.client.fenceExistingLog(LOG).end()).isEqualTo(5)))
+              .isLessThan(200);
+        });
+  }
+
+  @Test
+  void oneThatIsWrongAboutEveryRackLosesNothingAndStopsNothing() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.client.createLog(LOG);
+          Set<String> all = Set.of("rack-1", "rack-2", "rack-3");
+          it.client.hint(new SilentNodes(Set.of(), Set.of(), all, all));
+          for (int i = 0; i < 10; i++) {
+            writer.append(new byte[1]).join();
+            it.write(1, 100);
+            it.driver.sleep(Duration.ofMillis(200));
+          }
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(10);
+          assertThatThrownBy(writer.append(new byte[1])::join)
+              .hasCauseInstanceOf(StorageException.class);
+        });
+  }
+
+  private static void lose(RepairScenario it, String rack) {
+    it.service.inRack(rack).forEach(host -> host.process().pause());
+    it.client.hint(new SilentNodes(Set.of(), Set.of(), Set.of(rack), Set.of(rack)));
+  }
+
+  private static long millisOf(RepairScenario it, Runnable work) {
+    long start = it.driver.nanos();
+    work.run();
+    return it.driver.since(start).toMillis();
+  }
+}
