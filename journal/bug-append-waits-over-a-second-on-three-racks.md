@@ -35,7 +35,7 @@ That was our guess, and it explains two seconds at most. The test now judges fen
 All three come from a node that loses power and is back before what we last knew of it has run out.
 
 1. A client has one call at a time to each member, to ask who leads. A member that lost power with that call was not asked again for 3 s, though it was back and had become the leader. Now each search begins afresh.
-2. A fence that needed a node which was down waited for its call's whole 3 s, and then called again. With a cut every 3 s it could miss the node each time, hence 3, 6, 9 and 21 s. Now it calls as soon as the catalog shows a restart (`Revocation`).
+2. A fence that needed a node which was down waited for its call's whole 3 s, and then called again. With a cut every 3 s it could miss the node each time, hence 3, 6, 9 and 21 s. Now it calls as soon as the catalog shows a restart (`TokenRevocation`).
 3. A node stayed a suspect for 3 s though it had restarted, and the late failure of an old call made it one again. So no spare was made that avoided the *next* rack to fail. Now a restart clears it.
 
 We ran the test's script on six seeds, 240 cuts in all, and counted the cuts with a long wait. Each row includes those above it.

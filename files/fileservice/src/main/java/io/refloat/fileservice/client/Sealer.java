@@ -49,7 +49,7 @@ final class Sealer {
     if (open.getUnused()) {
       return false;
     }
-    var revocation = new Revocation(nodes, open, FileNodeInfo::alive);
+    var revocation = new TokenRevocation(nodes, open, FileNodeInfo::alive);
     int asked = revocation.awaitedCount();
     List<Testimony> heard = revocation.hearAll();
     return heard.size() == asked && SealChoice.from(heard, open).isEmpty();
@@ -100,7 +100,7 @@ final class Sealer {
           .setUnused(true)
           .build();
     }
-    List<Testimony> heard = new Revocation(nodes, segment, _ -> true).hearEnough();
+    List<Testimony> heard = new TokenRevocation(nodes, segment, _ -> true).hearEnough();
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
     try {
       return closeAt(choice, segment, heard);
@@ -141,7 +141,8 @@ final class Sealer {
   private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
     List<FileNodeInfo> revoked =
-        new Revocation(nodes, segment, _ -> true).hearAll().stream().map(Testimony::node).toList();
+        new TokenRevocation(nodes, segment, _ -> true)
+            .hearAll().stream().map(Testimony::node).toList();
     new GivenUpNodes(names).requireAllBut(revoked, segment);
     SegmentSalvage left = SegmentSalvage.of(log.path(), segment, nodes, names);
     return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());

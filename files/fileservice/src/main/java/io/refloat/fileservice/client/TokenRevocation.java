@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Destroys the tokens of one open segment, and hears what its copies hold. For one thread. */
-final class Revocation {
+final class TokenRevocation {
   private final NodeDirectory nodes;
   private final Segment segment;
   private final long startNanos;
@@ -26,7 +26,7 @@ final class Revocation {
   private Duration untilLastReply = Duration.ZERO;
 
   /** Calls those of its nodes that are {@code wanted}. */
-  Revocation(NodeDirectory nodes, Segment segment, Predicate<FileNodeInfo> wanted) {
+  TokenRevocation(NodeDirectory nodes, Segment segment, Predicate<FileNodeInfo> wanted) {
     this.nodes = nodes;
     this.segment = segment;
     this.startNanos = nodes.environment().nanos();
