@@ -37,6 +37,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Procedures and the coordinator
 
 - [One cluster version](cluster-version.md), and [a stored cluster that every build must open](stored-cluster-fixture.md)
+- [Backups](backups.md)
 - [Procedures: snapshots, and speed](procedure-snapshots-and-speed.md)
 - [Procedures: what a step is](procedure-steps.md)
 - [The procedure log: taking over](procedure-takeover.md)

@@ -33,7 +33,12 @@ A silent file node or catalog member blocks finalizing, and a dead server does n
 
 A request's unknown fields are refused wherever they could change its meaning. The other way, a version for each new option that the client checks, fails silently when somebody forgets it.
 
-**Left open.** Every cluster begins at 5, so no build can drop that version until founding records a later one. Gateways are not surveyed.
+## A new cluster
+
+A cluster that no server has ever joined begins at the newest version, or it would lack every new feature until somebody finalized it. The first attempt announced that as a finalizing does, with surveys until every node had heard.
+Nobody waits for that, and it hung a test whose servers answer no survey. Now each term just passes the recorded version on to storage.
+
+**Left open.** Storage runs at 5 until the first coordinator is active, so no build can drop that version. Gateways are not surveyed.
 
 ## Trials with real builds
 

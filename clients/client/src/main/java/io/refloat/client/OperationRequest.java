@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AbandonLost;
 import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.Automation;
+import io.refloat.protocol.admin.BackupCopy;
 import io.refloat.protocol.admin.CompactTable;
 import io.refloat.protocol.admin.CreateSnapshot;
 import io.refloat.protocol.admin.CreateTable;
@@ -174,7 +175,39 @@ public final class OperationRequest {
    */
   public OperationRequest withMaxAge(Duration age) {
     long micros = Family.named("any").withMaxAge(age).toMessage().getMaxAgeMicros();
-    return withSource(source -> source.setMaxAgeMicros(micros));
+    return message.hasRestoreBackup()
+        ? withCopy(copy -> copy.setMaxAgeMicros(micros))
+        : withSource(source -> source.setMaxAgeMicros(micros));
+  }
+
+  /**
+   * Copies a table, with every write acknowledged so far, to {@code s3://BUCKET/PREFIX} or to the
+   * absolute path of a folder that every server and coordinator can reach.
+   */
+  public static OperationRequest createBackup(String table, String name, String where) {
+    return new OperationRequest(
+        on(table).setCreateBackup(BackupCopy.newBuilder().setName(name).setWhere(where)));
+  }
+
+  /** Makes a new table from a backup of any cluster. It appears whole, or not at all. */
+  public static OperationRequest restoreBackup(String name, String where, String table) {
+    return new OperationRequest(
+        on(table).setRestoreBackup(BackupCopy.newBuilder().setName(name).setWhere(where)));
+  }
+
+  /** The same backup, or restore of one, with another limit than 128 MiB/s for each server. */
+  public OperationRequest withCopyRate(long bytesPerSecond) {
+    return withCopy(copy -> copy.setBytesPerSecond(bytesPerSecond));
+  }
+
+  private OperationRequest withCopy(Consumer<BackupCopy.Builder> change) {
+    if (!message.hasCreateBackup() && !message.hasRestoreBackup()) {
+      throw RefloatException.invalid("only a backup, or the restore of one, has that option");
+    }
+    SubmitRequest.Builder next = message.toBuilder();
+    change.accept(
+        next.hasCreateBackup() ? next.getCreateBackupBuilder() : next.getRestoreBackupBuilder());
+    return new OperationRequest(next);
   }
 
   /**

@@ -13,6 +13,7 @@ import io.refloat.coordinator.assignment.AssignmentDriver;
 import io.refloat.coordinator.assignment.LeaseExpiries;
 import io.refloat.coordinator.assignment.SchemaSpreader;
 import io.refloat.coordinator.assignment.WalSplitPlanner;
+import io.refloat.coordinator.backup.TransferRunner;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -52,6 +53,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final Term term;
   private final Runnable onEnd;
   private final Consumer<String> stop;
+  private final TransferRunner transfers;
   private final VersionAnnouncer announcer;
   private final ReportedLoads loads = new ReportedLoads();
   private final OutageRecorder outages;
@@ -86,6 +88,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     announcer = new VersionAnnouncer(term, versions, settings.firstVersion());
     this.term = term;
     this.onEnd = onEnd;
+    transfers = new TransferRunner(term);
     undoExpiry = new UndoExpiry(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     outages = new OutageRecorder(detector, term.timeouts());
@@ -175,6 +178,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.SpreadSchema(var table, _) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
         case Effect.AnnounceVersion(var version) -> announcer.announce(version);
+        case Effect.RunTransfer transfer -> transfers.start(transfer);
         case Effect.Start(var call) -> call.run();
       }
     }

@@ -22,6 +22,7 @@ import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Version;
 import io.refloat.cli.machine.MachineCommand;
 import io.refloat.cli.operations.AutoCommand;
+import io.refloat.cli.operations.BackupCommand;
 import io.refloat.cli.operations.DrainCommand;
 import io.refloat.cli.operations.LostCommand;
 import io.refloat.cli.operations.OpCommand;
@@ -61,6 +62,7 @@ public final class Main {
           DrainCommand.class,
           AutoCommand.class,
           OpCommand.class,
+          BackupCommand.class,
           UpgradeCommand.class,
           CatalogGroupCommand.class,
           RepairCommand.class,

@@ -2,10 +2,13 @@ package io.refloat.coordinator.api;
 
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import io.refloat.backup.BackupLocation;
 import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
+import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DeleteSnapshot;
@@ -20,6 +23,7 @@ import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.ReplaceRows;
+import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.operations.SwitchAutomation;
 import io.refloat.coordinator.operations.UndrainServer;
@@ -31,6 +35,7 @@ import io.refloat.environment.RackNames;
 import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.UndoNames;
+import io.refloat.protocol.admin.BackupCopy;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.SnapshotSource;
 import io.refloat.protocol.admin.SubmitRequest;
@@ -55,6 +60,7 @@ final class OperationParser {
   private static final Pattern FAMILY_NAME = Pattern.compile("[\\w.-]++");
   private static final Pattern CLAIMED_NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final int MAX_TOKEN_LENGTH = 256;
+  private static final long USUAL_COPY_RATE = 128 << 20;
   private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
 
@@ -96,8 +102,28 @@ final class OperationParser {
               name("table", request.getTable()),
               range(request.getDeleteRows()),
               !request.getPurge());
+      case CREATE_BACKUP -> new CreateBackup(order(request, request.getCreateBackup()), 0);
+      case RESTORE_BACKUP -> restore(request, request.getRestoreBackup());
       default -> onTable(name("table", request.getTable()), request);
     };
+  }
+
+  private static RestoreBackup restore(SubmitRequest request, BackupCopy copy) {
+    require(copy.getMaxAgeMicros() >= 0, "the age limit is too long");
+    Optional<Long> age =
+        copy.hasMaxAgeMicros() ? Optional.of(copy.getMaxAgeMicros()) : Optional.empty();
+    return new RestoreBackup(order(request, copy), age, 0);
+  }
+
+  private static TransferOrder order(SubmitRequest request, BackupCopy copy) {
+    long rate = copy.hasBytesPerSecond() ? copy.getBytesPerSecond() : USUAL_COPY_RATE;
+    require(rate >= 1 << 10 && rate <= 1L << 40, "a rate is from 1 KiB to 1 TiB a second");
+    return new TransferOrder(
+        request.hasRestoreBackup(),
+        name("table", request.getTable()),
+        name("backup", copy.getName()),
+        new BackupLocation(copy.getWhere()),
+        rate);
   }
 
   private static String newSnapshotName(String name) {
@@ -212,9 +238,11 @@ final class OperationParser {
       return Duration.ofMillis(millis);
     }
     // These take as long as the table is large, and keep nothing offline meanwhile.
-    return request.hasFlushTable() || request.hasCompactTable() || request.hasCreateSnapshot()
-        ? LONGEST_DEADLINE
-        : USUAL_DEADLINE;
+    return switch (request.getKindCase()) {
+      case FLUSH_TABLE, COMPACT_TABLE, CREATE_SNAPSHOT, CREATE_BACKUP, RESTORE_BACKUP ->
+          LONGEST_DEADLINE;
+      default -> USUAL_DEADLINE;
+    };
   }
 
   static String name(String of, String name) {

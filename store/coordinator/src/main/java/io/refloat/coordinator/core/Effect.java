@@ -20,6 +20,9 @@ public sealed interface Effect {
   /** Tells every node of the active version, until it is recorded as announced. */
   record AnnounceVersion(ClusterVersion version) implements Effect {}
 
+  /** Copies files to or from a backup, until its transfer is recorded as done or has ended. */
+  record RunTransfer(long operation, TransferOrder order) implements Effect {}
+
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}
 }

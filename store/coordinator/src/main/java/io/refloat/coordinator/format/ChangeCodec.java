@@ -34,6 +34,9 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.VersionRecorded(var version) -> out.number(150).version(version);
             case ClusterChange.OfSnapshot ofSnapshot ->
                 out.number(170).bytes(SnapshotCodec.encode(ofSnapshot));
+            case ClusterChange.TransferRecorded(var transfer) ->
+                TransferCodec.write(out.number(190), transfer);
+            case ClusterChange.TransferEnded(long operation) -> out.number(191).number(operation);
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
             case ClusterChange.OfShards ofShards -> write(ofShards, out);
@@ -107,6 +110,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 170 -> SnapshotCodec.change(in);
       case 171 -> new ClusterChange.TableHidden(in.table());
       case 172 -> SnapshotCodec.rowsCleared(in);
+      case 190 -> new ClusterChange.TransferRecorded(TransferCodec.read(in));
+      case 191 -> new ClusterChange.TransferEnded(in.number());
       default -> throw StateDecoder.unknown("change", tag);
     };
   }

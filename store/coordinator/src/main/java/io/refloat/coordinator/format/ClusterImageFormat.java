@@ -87,7 +87,8 @@ final class ClusterImageFormat {
         .list(image.directives().switchedOff(), StateEncoder::automation)
         .list(image.directives().drains(), ClusterImageFormat::writeDrain);
     if (version > BEFORE_V6) {
-      out.list(image.snapshots(), SnapshotCodec::write);
+      out.list(image.snapshots(), SnapshotCodec::write)
+          .list(image.transfers(), TransferCodec::write);
     }
   }
 
@@ -123,7 +124,8 @@ final class ClusterImageFormat {
             Set.copyOf(in.list(StateDecoder::automation)),
             in.list(
                 _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
-        version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of());
+        version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of(),
+        version > BEFORE_V6 ? in.list(TransferCodec::read) : List.of());
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {

@@ -141,6 +141,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               tag == 41,
               tag == 171);
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
+      case TransferCodec.OPERATION -> TransferCodec.readOperation(in);
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
+import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.DeleteSnapshot;
 import io.refloat.coordinator.operations.ReplaceRows;
+import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.operations.SnapshotOperation;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.protocol.snapshot.StoredSnapshotOperation;
+import java.util.Optional;
 
 /** The stored form of each {@link SnapshotOperation}: a tag, and one message for all of them. */
 final class SnapshotOperationCodec {
@@ -28,6 +31,10 @@ final class SnapshotOperationCodec {
               CREATE,
               of(table, name, CloneOptions.NONE)
                   .setFlushedBelow(ByteString.copyFrom(reached.bytes())));
+      case CreateBackup(var order, int percent) ->
+          TransferCodec.writeOperation(out, order, Optional.empty(), percent);
+      case RestoreBackup(var order, var age, int percent) ->
+          TransferCodec.writeOperation(out, order, age, percent);
       case DeleteSnapshot(var name) -> write(out, DELETE, of("", name, CloneOptions.NONE));
       case CloneTable(var name, var table, var options) ->
           write(out, CLONE, of(table, name, options));

@@ -40,6 +40,7 @@ public final class UnreferencedFiles {
         currentEpochs.add(shard.epoch().value());
       }
     }
+    image.transfers().forEach(restore -> currentEpochs.add(restore.epoch().value()));
     image.servers().stream()
         .filter(server -> !server.isDead())
         .forEach(server -> neededLogs.add(server.incarnation().value()));

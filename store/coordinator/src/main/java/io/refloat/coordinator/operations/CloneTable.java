@@ -35,7 +35,13 @@ public record CloneTable(String snapshot, String table, CloneOptions options)
 
   @Override
   public Plan<ClusterState, ClusterChange, Effect> plan() {
-    return Plan.<ClusterState, ClusterChange, Effect>begin()
+    return after(Plan.begin());
+  }
+
+  /** Its steps, as the end of a longer plan. */
+  Plan<ClusterState, ClusterChange, Effect> after(
+      Plan.Uncommitted<ClusterState, ClusterChange, Effect> earlier) {
+    return earlier
         .step("check", this::check, Step::done)
         .step("add the table, hidden", this::add, step -> DropTable.remove(step, table))
         .step(

@@ -4,7 +4,7 @@ import io.refloat.environment.ClusterVersion;
 
 /** A procedure that takes, uses or deletes a snapshot. */
 public sealed interface SnapshotOperation extends Refusable
-    permits CreateSnapshot, DeleteSnapshot, CloneTable, ReplaceRows {
+    permits CreateSnapshot, DeleteSnapshot, CloneTable, ReplaceRows, CreateBackup, RestoreBackup {
   @Override
   default Refusable storableAt(ClusterVersion version) {
     if (ClusterVersion.V6.isAfter(version)) {

@@ -190,6 +190,11 @@ public sealed interface ClusterChange {
 
   record VersionRecorded(VersionRecord version) implements ClusterChange {}
 
+  /** A backup or restore has begun or got further. No epoch up to its own is given out later. */
+  record TransferRecorded(Transfer transfer) implements ClusterChange {}
+
+  record TransferEnded(long operation) implements ClusterChange {}
+
   /** The steps of an assignment that need no further data. */
   enum Advance {
     OPENED,

@@ -28,7 +28,8 @@ public record ClusterImage(
     List<CheckpointRef> manifests,
     List<FencedWalState> deadLogs,
     OperatorSettings directives,
-    List<Snapshot> snapshots) {
+    List<Snapshot> snapshots,
+    List<Transfer> transfers) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<ShardState> shardsByVersion() {

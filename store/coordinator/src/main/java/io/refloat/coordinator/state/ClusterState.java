@@ -34,6 +34,7 @@ public final class ClusterState {
   private final ServerRegistry servers = new ServerRegistry();
   private final FileRefCounts files = new FileRefCounts();
   private final SnapshotRegistry snapshots = new SnapshotRegistry();
+  private final Map<Long, Transfer> transfers = new TreeMap<>();
   private final CheckpointRefs manifests = new CheckpointRefs(files);
   private final Map<IncarnationId, FencedWalState> deadLogs = new TreeMap<>();
 
@@ -70,6 +71,7 @@ public final class ClusterState {
     image.manifests().forEach(manifests::put);
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
+    image.transfers().forEach(it -> transfers.put(it.operation(), it));
     image.snapshots().forEach(snapshots::put);
     tables.values().forEach(this::countStoredBytes);
   }
@@ -102,6 +104,12 @@ public final class ClusterState {
       case ClusterChange.OfSnapshot ofSnapshot -> new SnapshotChanges(this).apply(ofSnapshot);
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
+      case ClusterChange.TransferRecorded(var transfer) -> {
+        transfers.put(transfer.operation(), transfer);
+        skipEpochsThrough(transfer.epoch());
+        touched(new Transfer.Key(transfer.operation()));
+      }
+      case ClusterChange.TransferEnded(long operation) -> transfers.remove(operation);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
       case ClusterChange.HistoryRecorded(var news) -> record(news);
       case ClusterChange.VersionRecorded recorded -> {
@@ -134,7 +142,8 @@ public final class ClusterState {
         manifests.all(),
         List.copyOf(deadLogs.values()),
         directives,
-        List.copyOf(snapshots.all()));
+        List.copyOf(snapshots.all()),
+        List.copyOf(transfers.values()));
   }
 
   public IdCounters counters() {
@@ -175,6 +184,10 @@ public final class ClusterState {
 
   public SnapshotRegistry snapshots() {
     return snapshots;
+  }
+
+  public Optional<Transfer> transfer(long operation) {
+    return Optional.ofNullable(transfers.get(operation));
   }
 
   public FileRefCounts files() {

@@ -142,7 +142,8 @@ class ClusterStateTest {
             image.manifests(),
             image.deadLogs(),
             image.directives(),
-            image.snapshots());
+            image.snapshots(),
+            image.transfers());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

@@ -62,8 +62,12 @@ final class PlainCluster {
   }
 
   static void run(BalancerSettings balancer, Script script) {
+    run(1, balancer, script);
+  }
+
+  static void run(long seed, BalancerSettings balancer, Script script) {
     Simulation.run(
-        1,
+        seed,
         simulation -> {
           var cluster = new PlainCluster(simulation, balancer);
           cluster.restartAll(cluster.storage);

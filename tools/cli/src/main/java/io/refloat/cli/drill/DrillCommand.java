@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       PowerLossCommand.class,
       LifetimeCommand.class,
       ZombieCommand.class,
+      DisasterCommand.class,
       ChaosCommand.class,
       HostileCommand.class,
       FailoverCommand.class,

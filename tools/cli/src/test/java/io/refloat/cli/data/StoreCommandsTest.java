@@ -56,6 +56,26 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aTableIsBackedUpVerifiedRestoredAndItsBackupDeleted(@TempDir Path where) throws IOException {
+    succeed("table create precious --family f");
+    succeed("put precious row f:q kept");
+    succeed("backup create precious monday --to " + where);
+    fail("backup create precious monday --to " + where, "already exists");
+    fail("backup create precious monday --to s3://key:secret@bucket", "no credentials");
+    assertThat(succeed("backup list --json --from " + where).json().findValuesAsText("state"))
+        .containsExactly("complete");
+    succeed("backup verify monday --from " + where);
+
+    fail("backup restore monday --from " + where, "'precious' already exists");
+    succeed("backup restore monday --as returned --from " + where);
+    assertThat(succeed("scan returned --tsv").out()).isEqualTo("row\tf:q\tkept\n");
+
+    fail("backup delete monday --from " + where, "--yes");
+    assertThat(succeed("backup delete monday --yes --from " + where).out()).contains("deleted: 1");
+    fail("backup verify monday --from " + where, "no backup 'monday'");
+  }
+
+  @Test
   void cellsArePutReadCountedAndDeleted() throws IOException {
     succeed("table create cells --family m,versions=2 --family t");
     for (String value : List.of("one", "two", "three")) {

@@ -1,0 +1,140 @@
+package io.refloat.coordinator.backup;
+
+import io.grpc.Status;
+import io.refloat.backup.BackupException;
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.backup.BackupFile;
+import io.refloat.protocol.backup.BackupsGrpc;
+import io.refloat.protocol.backup.CopyFilesReply;
+import io.refloat.protocol.backup.CopyFilesRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shares out the copying of some files: each server has one batch at a time, and a batch whose
+ * server fails or dies goes to another. For one thread.
+ */
+final class CopyDispatcher {
+  private static final Logger log = LoggerFactory.getLogger(CopyDispatcher.class);
+
+  /** For so long every attempt may fail, before the operation does. */
+  static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  /** After a failure. */
+  static final Duration REST = Duration.ofSeconds(2);
+
+  private static final int BATCH_FILES = 256;
+  private static final int BATCH_SECONDS = 5;
+
+  private final Network network;
+  private final Environment environment;
+  private final CopyFilesRequest template;
+  private final Deque<BackupFile> waiting = new ArrayDeque<>();
+  private final Map<Address, Batch> running = new LinkedHashMap<>();
+  private final Map<Address, Deadline> resting = new HashMap<>();
+  private final Map<String, BackupFile> copied = new HashMap<>();
+  private long bytesLeft;
+
+  /** From the first failure until the next success. */
+  private @Nullable Deadline giveUp;
+
+  private record Batch(List<BackupFile> files, CompletableFuture<CopyFilesReply> reply) {}
+
+  CopyDispatcher(
+      Network network, Environment environment, CopyFilesRequest template, List<BackupFile> files) {
+    this.network = network;
+    this.environment = environment;
+    this.template = template;
+    // The largest go first, so that the servers finish together.
+    files.stream()
+        .sorted(Comparator.comparingLong(BackupFile::getBytes).reversed())
+        .forEach(waiting::add);
+    bytesLeft = bytesOf(files);
+  }
+
+  static long bytesOf(List<BackupFile> files) {
+    return files.stream().mapToLong(BackupFile::getBytes).sum();
+  }
+
+  boolean isDone() {
+    return waiting.isEmpty() && running.isEmpty();
+  }
+
+  long bytesLeft() {
+    return bytesLeft;
+  }
+
+  /** By path, as the servers described them. */
+  Map<String, BackupFile> copied() {
+    return copied;
+  }
+
+  /** Takes in the answers that have come, and gives work to the idle among the live servers. */
+  void advance(Set<Address> servers) {
+    running.entrySet().removeIf(it -> hasEnded(it.getKey(), it.getValue(), servers));
+    resting.values().removeIf(Deadline::hasPassed);
+    for (Address server : servers) {
+      if (!waiting.isEmpty() && !running.containsKey(server) && !resting.containsKey(server)) {
+        running.put(server, start(server, bytesLeft / servers.size()));
+      }
+    }
+  }
+
+  private Batch start(Address server, long fairShare) {
+    long wanted = Math.min(template.getBytesPerSecond() * BATCH_SECONDS, fairShare);
+    var files = new ArrayList<BackupFile>();
+    long bytes = 0;
+    do {
+      files.add(waiting.remove());
+      bytes += files.getLast().getBytes();
+    } while (!waiting.isEmpty() && bytes < wanted && files.size() < BATCH_FILES);
+    var request = template.toBuilder().addAllFiles(files).build();
+    Duration timeout = PATIENCE.dividedBy(2).plusSeconds(2 * bytes / template.getBytesPerSecond());
+    return new Batch(
+        files, network.call(server, BackupsGrpc.getCopyFilesMethod(), request, timeout));
+  }
+
+  private boolean hasEnded(Address server, Batch batch, Set<Address> live) {
+    switch (batch.reply().state()) {
+      case SUCCESS -> {
+        batch.reply().resultNow().getFilesList().forEach(it -> copied.put(it.getPath(), it));
+        bytesLeft -= bytesOf(batch.files());
+        giveUp = null;
+        return true;
+      }
+      case FAILED -> failed(server, Status.fromThrowable(batch.reply().exceptionNow()));
+      case RUNNING, CANCELLED -> {
+        if (live.contains(server)) {
+          return false;
+        }
+      }
+    }
+    waiting.addAll(batch.files());
+    return true;
+  }
+
+  private void failed(Address server, Status status) {
+    String why = "the server at " + server + " cannot copy: " + status.getDescription();
+    giveUp = giveUp == null ? Deadline.after(environment, PATIENCE) : giveUp;
+    if (status.getCode() == Status.Code.FAILED_PRECONDITION || giveUp.hasPassed()) {
+      throw new BackupException(why);
+    }
+    resting.put(server, Deadline.after(environment, REST));
+    log.warn("Trying again, as {}", why);
+  }
+}

@@ -1,0 +1,118 @@
+package io.refloat.coordinator.backup;
+
+import io.refloat.backup.BackupException;
+import io.refloat.backup.BackupId;
+import io.refloat.backup.BackupRepository;
+import io.refloat.coordinator.format.SnapshotCodec;
+import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.SnapshotHead;
+import io.refloat.coordinator.state.SnapshotPart;
+import io.refloat.coordinator.state.Transfer;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.backup.BackupFile;
+import io.refloat.protocol.backup.BackupManifest;
+import io.refloat.protocol.snapshot.StoredSnapshotPart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Copies a backup into the cluster, as a snapshot. It may be run again from any point. */
+record SnapshotImport(TransferContext context, BackupRepository repository) {
+  private static final int RECORD_BYTES = 1 << 20;
+
+  void run() throws IOException, InterruptedException {
+    Transfer known = context.onCore((_, now) -> now);
+    BackupId id = known.attempt().isEmpty() ? find() : context.idOf(known);
+    BackupManifest manifest = repository.manifest(id);
+    AssignmentEpoch epoch =
+        context
+            .update(
+                (state, now) ->
+                    now.attempt().isEmpty()
+                        ? now.withAttempt(id.attempt(), admit(state, manifest))
+                        : now)
+            .epoch();
+
+    var byOldPath = new LinkedHashMap<String, BackupFile>();
+    for (BackupFile file : manifest.getFilesList()) {
+      String path = StorageLayout.sortedFile(epoch.value(), byOldPath.size());
+      byOldPath.putIfAbsent(file.getPath(), file.toBuilder().setPath(path).build());
+    }
+    List<StoredSnapshotPart> parts =
+        manifest.getPartsList().stream().map(it -> moved(it, byOldPath)).toList();
+    var head = manifest.getHead().toBuilder().setName(context.order().snapshot()).build();
+    context.copy(id, List.copyOf(byOldPath.values()));
+    record(SnapshotCodec.decode(head), parts, epoch);
+  }
+
+  private BackupId find() throws IOException, InterruptedException {
+    BackupRepository.Entry backup = repository.find(context.order().backup());
+    int active = context.onCore((it, _) -> it.state().version().active().number());
+    if (backup.header().getClusterVersion() > active) {
+      throw new BackupException(
+          "the backup is of cluster version %d, and this cluster is at %d; upgrade it first"
+              .formatted(backup.header().getClusterVersion(), active));
+    }
+    return backup.id();
+  }
+
+  /** Returns an epoch that nobody here has used, and that outranks every cell of the backup. */
+  private static AssignmentEpoch admit(ClusterState state, BackupManifest manifest) {
+    long weight = manifest.getPartsList().stream().mapToLong(it -> 1L + it.getFilesCount()).sum();
+    if (weight > state.snapshots().room()) {
+      throw new BackupException(
+          "the coordinator has no room for its "
+              + weight
+              + " shards and files; delete some snapshots, or give it a larger heap");
+    }
+    return new AssignmentEpoch(Math.max(state.counters().epoch(), manifest.getLatestEpoch()) + 1);
+  }
+
+  /** A locator means nothing in another cluster, or worse, means some other file. */
+  private static StoredSnapshotPart moved(
+      StoredSnapshotPart part, Map<String, BackupFile> byOldPath) {
+    StoredSnapshotPart.Builder moved = part.toBuilder();
+    for (var reference : moved.getFilesBuilderList()) {
+      BackupFile file = byOldPath.get(reference.getPath());
+      if (file == null) {
+        throw new BackupException("the backup is damaged: it lacks " + reference.getPath());
+      }
+      reference.setPath(file.getPath()).clearLocator();
+    }
+    return moved.build();
+  }
+
+  private void record(SnapshotHead head, List<StoredSnapshotPart> parts, AssignmentEpoch epoch)
+      throws InterruptedException {
+    int next =
+        context.onCore(
+            (transaction, _) -> {
+              if (transaction.state().snapshots().named(head.name()).isEmpty()) {
+                transaction.change(new ClusterChange.SnapshotBegun(head));
+              }
+              return transaction
+                  .state()
+                  .snapshots()
+                  .named(head.name())
+                  .orElseThrow()
+                  .parts()
+                  .size();
+            });
+    while (next < parts.size()) {
+      var some = new ArrayList<SnapshotPart>();
+      for (int bytes = 0; next < parts.size() && bytes < RECORD_BYTES; next++) {
+        some.add(SnapshotCodec.decode(parts.get(next)));
+        bytes += parts.get(next).getSerializedSize();
+      }
+      context.onCore(
+          (transaction, now) -> {
+            transaction.change(new ClusterChange.SnapshotImported(head.name(), some, epoch));
+            return now;
+          });
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.TransferOrder;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import java.util.List;
+import java.util.Optional;
+
+/** Takes a snapshot of a table, copies it out of the cluster, and deletes it. */
+public record CreateBackup(TransferOrder order, int percent) implements SnapshotOperation {
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return snapshot().locks(state);
+  }
+
+  @Override
+  public Plan<ClusterState, ClusterChange, Effect> plan() {
+    return Plan.<ClusterState, ClusterChange, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step("begin", TransferSteps::begin, steps()::end)
+        .step("take a snapshot", step -> step.spawn(List.of(snapshot())), Step::done)
+        .step("copy its files", steps()::copy, Step::done)
+        .commit("delete the snapshot", steps()::end);
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.unlessTableExists(state, order.table());
+  }
+
+  @Override
+  public String kind() {
+    return "create_backup";
+  }
+
+  @Override
+  public String description() {
+    return "back up %s as %s to %s%s"
+        .formatted(order.table(), order.backup(), order.where(), steps().progress());
+  }
+
+  private CreateSnapshot snapshot() {
+    return new CreateSnapshot(order.table(), order.snapshot());
+  }
+
+  private TransferSteps steps() {
+    return new TransferSteps(order, percent, done -> new CreateBackup(order, done));
+  }
+}

@@ -1,0 +1,42 @@
+package io.refloat.coordinator.state;
+
+/**
+ * How far a backup or a restore has come. There is one only while its operation is live.
+ *
+ * @param attempt the backup's, or empty until that is settled
+ * @param epoch that of the folder into which a restore copies, which the sweep leaves alone
+ * @param failure empty unless it has failed
+ */
+public record Transfer(
+    long operation,
+    Stage stage,
+    String attempt,
+    AssignmentEpoch epoch,
+    int percent,
+    String failure) {
+  /** A backup's header is stored before it leaves {@code NEW}, and never again. */
+  public enum Stage {
+    NEW,
+    COPYING,
+    DONE
+  }
+
+  /** Is woken by each change. */
+  public record Key(long operation) {}
+
+  public static Transfer of(long operation) {
+    return new Transfer(operation, Stage.NEW, "", AssignmentEpoch.NONE, 0, "");
+  }
+
+  public Transfer withAttempt(String settled, AssignmentEpoch folder) {
+    return new Transfer(operation, stage, settled, folder, percent, failure);
+  }
+
+  public Transfer at(Stage next, int percentDone) {
+    return new Transfer(operation, next, attempt, epoch, percentDone, failure);
+  }
+
+  public Transfer failed(String why) {
+    return new Transfer(operation, stage, attempt, epoch, percent, why);
+  }
+}
