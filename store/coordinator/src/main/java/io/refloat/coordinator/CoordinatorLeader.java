@@ -38,6 +38,7 @@ import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.inspection.CoordinatorStatus;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,7 @@ import java.util.function.Supplier;
 final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Effect> {
   private final Term term;
   private final Runnable onEnd;
+  private final Runnable stopPreparing;
   private final Consumer<String> stop;
   private final TransferRunner transfers;
   private final VersionAnnouncer announcer;
@@ -103,6 +105,12 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     vigil = new LivenessMonitor(term, detector, evictions, topology);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
+    stopPreparing =
+        term.silence()
+            .subscribe(
+                silent ->
+                    assignments.prepareForLossOf(
+                        it -> silent.suspected().contains(it.address().toString())));
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
@@ -171,9 +179,13 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
 
   @Override
   public void perform(List<Effect> effects) {
+    var fencing = new HashSet<IncarnationId>();
     for (Effect effect : effects) {
       switch (effect) {
-        case Effect.FenceLog(var server) -> deadLogs.fence(server);
+        case Effect.FenceLog(var server) -> {
+          deadLogs.fence(server);
+          fencing.add(server);
+        }
         case Effect.SalvageLog order -> deadLogs.salvage(order);
         case Effect.SpreadSchema(var table, _) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
@@ -181,6 +193,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.RunTransfer transfer -> transfers.start(transfer);
         case Effect.Start(var call) -> call.run();
       }
+    }
+    if (!fencing.isEmpty()) {
+      assignments.prepareForLossOf(it -> fencing.contains(it.incarnation()));
     }
   }
 
@@ -194,6 +209,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   public void end() {
     vigil.end();
     term.metrics().end();
+    stopPreparing.run();
     onEnd.run();
   }
 

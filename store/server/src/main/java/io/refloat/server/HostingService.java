@@ -15,6 +15,8 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.PrepareReply;
+import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.lifecycle.ServerCounters;
@@ -50,6 +52,7 @@ final class HostingService {
         .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
         .addBlocking(
             HostingGrpc.getChooseSplitKeyMethod(), process.environment(), this::chooseSplitKey)
+        .add(HostingGrpc.getPrepareMethod(), this::prepare)
         .add(HostingGrpc.getAttendMethod(), this::attend)
         .add(
             HostingGrpc.getWitnessMethod(),
@@ -68,6 +71,11 @@ final class HostingService {
       throw notAlive(incarnation.number());
     }
     return reply;
+  }
+
+  private CompletableFuture<PrepareReply> prepare(PrepareRequest request) {
+    addressed(request.getTo()).preparer().prepare(request);
+    return CompletableFuture.completedFuture(PrepareReply.getDefaultInstance());
   }
 
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {

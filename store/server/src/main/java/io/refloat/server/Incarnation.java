@@ -13,12 +13,14 @@ import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.hosting.LocatorRefresher;
 import io.refloat.server.hosting.MemtableAccounting;
 import io.refloat.server.hosting.ShardOpener;
+import io.refloat.server.hosting.ShardPreparer;
 import io.refloat.server.hosting.TimeMarks;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.maintenance.FlushNoteWriter;
 import io.refloat.server.maintenance.MaintenanceScheduler;
 import io.refloat.server.maintenance.WalTrimmer;
+import io.refloat.server.recovery.PreparedCheckpoints;
 import io.refloat.server.recovery.RecoveryContext;
 import io.refloat.server.recovery.WalSplitter;
 import io.refloat.server.rpc.DataService;
@@ -48,6 +50,7 @@ final class Incarnation {
   private final MemtableAccounting memory;
   private final MaintenanceScheduler upkeep;
   private final Checkpointer rounds;
+  private final ShardOpener opener;
   private final CommandHandler commands;
   private final WalSplitter stretches;
   private final DataService.Desk desk;
@@ -114,15 +117,18 @@ final class Incarnation {
             process.storage(),
             stretches,
             memory,
+            new PreparedCheckpoints(
+                process.storage(), memory, process.environment(), settings.timeouts().silence()),
             new StragglerRule(settings.timeouts().stall()),
             counters);
-    commands =
-        new CommandHandler(
-            shards,
-            host,
-            new ShardOpener(
-                context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)),
-            settings.mostShards());
+    opener =
+        new ShardOpener(
+            context,
+            memory,
+            heir,
+            new CacheWarmer(shards, process.scheduler(), lifetime),
+            settings.timeouts());
+    commands = new CommandHandler(shards, host, opener, settings.mostShards());
 
     TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
@@ -182,6 +188,10 @@ final class Incarnation {
 
   CommandHandler commands() {
     return commands;
+  }
+
+  ShardPreparer preparer() {
+    return opener.preparer();
   }
 
   WalSplitter stretches() {

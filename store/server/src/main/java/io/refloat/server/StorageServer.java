@@ -63,9 +63,10 @@ public final class StorageServer implements AutoCloseable {
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget);
     var clock = new ServerClock(environment, settings.identity().machine(), settings.timeouts());
+    var silence = new SilenceFeed();
     var calls =
         new WitnessCalls(
-            network, settings.coordinators(), storage, environment, settings.timeouts());
+            network, settings.coordinators(), storage, silence, environment, settings.timeouts());
     return new StorageServer(
         new ProcessContext(
             settings,
@@ -77,7 +78,7 @@ public final class StorageServer implements AutoCloseable {
             scheduler,
             clock,
             new Witnesses(clock, calls, environment, settings.timeouts()),
-            new SilenceFeed(),
+            silence,
             new ServerCounters()));
   }
 

@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
@@ -108,6 +110,19 @@ public final class AssignmentDriver {
     flushes.rollBackDue(transaction);
     unplaced.place(transaction);
     settle(transaction);
+  }
+
+  /** Has heirs read ahead for the shards of these servers, which may be dead. For any thread. */
+  public void prepareForLossOf(Predicate<ServerState> isLost) {
+    term.engine()
+        .post(
+            transaction ->
+                unplaced.prepareForLoss(
+                    transaction,
+                    transaction.state().servers().latest().stream()
+                        .filter(isLost)
+                        .map(ServerState::incarnation)
+                        .toList()));
   }
 
   private static boolean mustClose(ShardState shard) {

@@ -14,6 +14,7 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class PlacementQueue {
   private final ReportedLoads loads;
   private final SlowOpenPolicy patience;
   private final Quarantine quarantine;
+  private final HeirPlanner planner;
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
@@ -63,6 +65,7 @@ final class PlacementQueue {
     this.loads = loads;
     this.patience = patience;
     this.quarantine = quarantine;
+    planner = new HeirPlanner(term, loads);
   }
 
   void add(ShardId shard) {
@@ -117,7 +120,7 @@ final class PlacementQueue {
             (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
           }
         });
-    assign(transaction, plan(state, urgent, servers));
+    assign(transaction, plan(state, assignPlanned(transaction, urgent, servers), servers));
     if (!retried.isEmpty()) {
       List<ServerState> next = withoutStragglers(withDrained(servers, candidates, present));
       assign(transaction, plan(state, retried, next));
@@ -125,6 +128,41 @@ final class PlacementQueue {
       next.forEach(server -> patience.tryAgain(server.incarnation()));
     }
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
+  }
+
+  /** Has heirs read ahead for the shards of these servers, which are or may be dead. */
+  void prepareForLoss(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<IncarnationId> lost) {
+    ClusterState state = transaction.state();
+    if (ClusterVersion.V6.isAfter(state.version().active())
+        || lost.stream().allMatch(planner::hasPlanFor)) {
+      return;
+    }
+    Set<IncarnationId> gone = Set.copyOf(lost);
+    List<ServerState> survivors =
+        withoutDrained(state, muster.candidates(state, term.nanos())).stream()
+            .filter(it -> !gone.contains(it.incarnation()) && !quarantine.isHost(it.incarnation()))
+            .toList();
+    planner.plan(transaction, lost, survivors);
+  }
+
+  /** Gives orphans to those of the servers that have prepared for them, and returns the rest. */
+  private List<ShardState> assignPlanned(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<ShardState> shards,
+      List<ServerState> servers) {
+    var planned = new LinkedHashMap<IncarnationId, List<ShardId>>();
+    servers.forEach(it -> planned.put(it.incarnation(), new ArrayList<>()));
+    var rest = new ArrayList<ShardState>();
+    for (ShardState shard : shards) {
+      planner
+          .takeHeir(transaction.state(), shard)
+          .map(planned::get)
+          .ifPresentOrElse(it -> it.add(shard.id()), () -> rest.add(shard));
+    }
+    planned.values().removeIf(List::isEmpty);
+    assign(transaction, planned);
+    return rest;
   }
 
   /**

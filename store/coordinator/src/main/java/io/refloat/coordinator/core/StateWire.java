@@ -17,6 +17,7 @@ import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
@@ -153,19 +154,25 @@ public final class StateWire {
             .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value())
             .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
     for (SortedFileRef file : shard.contents().files()) {
-      open.addFilesBuilder()
-          .setPath(file.path())
-          .setBytes(file.bytes())
-          .setGivenUp(file.givenUp())
-          .setCleared(file.cleared())
-          .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()))
-          .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
+      open.addFiles(
+          located(file)
+              .setGivenUp(file.givenUp())
+              .setCleared(file.cleared())
+              .setRange(file.range().equals(shard.range()) ? whole : range(file.range())));
     }
     shard
         .contents()
         .bequests()
         .forEach(bequest -> open.addBequests(bequest(bequest, shard.range())));
     return open.build();
+  }
+
+  /** Just enough to read the file. */
+  public static SortedFile.Builder located(SortedFileRef file) {
+    return SortedFile.newBuilder()
+        .setPath(file.path())
+        .setBytes(file.bytes())
+        .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()));
   }
 
   /** Its range is left out if that is {@code whole}. */

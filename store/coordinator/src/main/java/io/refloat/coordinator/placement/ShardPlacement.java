@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * recovery it decides, because the heir with the most to replay sets the blackout.
  */
 public final class ShardPlacement {
-  private static final double REPLAY_BYTES_PER_SHARD = 64 << 10;
+  /** So much replay weighs as one shard does. */
+  public static final long REPLAY_BYTES_PER_SHARD = 64 << 10;
 
   /** Each of them reads all of it, from the same three disks. */
   private static final int MOST_HEIRS_OF_A_SHORT_TAIL = 32;
@@ -87,11 +88,21 @@ public final class ShardPlacement {
    */
   public Map<IncarnationId, List<ShardId>> place(
       List<ShardState> shards, Predicate<ShardState> shunned) {
+    return place(shards, shunned, it -> state.servers().recoveryOf(it.server()).isPresent());
+  }
+
+  /** Where the shards would go if their owners were dead, and had left short tails of log. */
+  public Map<IncarnationId, List<ShardId>> placeAsOrphans(List<ShardState> shards) {
+    return place(shards, _ -> false, _ -> true);
+  }
+
+  private Map<IncarnationId, List<ShardId>> place(
+      List<ShardState> shards, Predicate<ShardState> shunned, Predicate<ShardState> isOrphan) {
     var byDeadOwner = new TreeMap<IncarnationId, List<ShardState>>();
     for (ShardState shard : shards) {
-      boolean isOrphan = state.servers().recoveryOf(shard.server()).isPresent();
       byDeadOwner
-          .computeIfAbsent(isOrphan ? shard.server() : IncarnationId.NONE, _ -> new ArrayList<>())
+          .computeIfAbsent(
+              isOrphan.test(shard) ? shard.server() : IncarnationId.NONE, _ -> new ArrayList<>())
           .add(shard);
     }
     long orphans = Math.max(expectedOrphans(), 1);
@@ -130,7 +141,8 @@ public final class ShardPlacement {
     return state
         .deadLog(dead)
         .map(log -> Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR))
-        .orElse(Long.MAX_VALUE);
+        // One that still has its shards is not fenced yet.
+        .orElse(state.shardsOn(dead).isEmpty() ? Long.MAX_VALUE : MOST_HEIRS_OF_A_SHORT_TAIL);
   }
 
   /**
@@ -179,8 +191,11 @@ public final class ShardPlacement {
   private void placeAmong(
       List<Candidate> heirs, List<ShardState> shards, Predicate<ShardState> shunned) {
     var byTable = new LinkedHashMap<TableId, List<ShardState>>();
+    record Weighed(ShardState shard, double weight) {}
     shards.stream()
-        .sorted(Comparator.<ShardState>comparingDouble(this::weigh).reversed())
+        .map(shard -> new Weighed(shard, weigh(shard)))
+        .sorted(Comparator.comparingDouble(Weighed::weight).reversed())
+        .map(Weighed::shard)
         .forEach(
             shard -> byTable.computeIfAbsent(shard.table(), _ -> new ArrayList<>()).add(shard));
     byTable.forEach((table, ofTable) -> placeAmong(heirs, state.table(table), ofTable, shunned));
@@ -219,7 +234,7 @@ public final class ShardPlacement {
   }
 
   private double weigh(int shards, long rate, long bytesToReplay) {
-    return shards + rate / meanRate + bytesToReplay / REPLAY_BYTES_PER_SHARD;
+    return shards + rate / meanRate + (double) bytesToReplay / REPLAY_BYTES_PER_SHARD;
   }
 
   /** One from each rack in turn, so that among equals neighbouring shards go to different racks. */

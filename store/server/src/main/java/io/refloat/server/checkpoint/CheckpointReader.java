@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A dead server's last manifest, which an heir reads once for all the shards that it inherits. */
 public final class CheckpointReader {
+  private record RunPlace(StoragePath file, long offset) {}
+
+  private final Map<RunPlace, CheckpointedRun> prepared = new ConcurrentHashMap<>();
   private final SharedStorage storage;
   private final long dead;
   private final ManifestLocation place;
@@ -77,6 +81,17 @@ public final class CheckpointReader {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Begins to read the end of a run, for whoever is first to ask for it {@link #prefetched}. */
+  public void prepare(CheckpointedRun run) {
+    prepared.put(new RunPlace(run.path(), run.offset()), run.prefetched());
+  }
+
+  /** The same run, with the read of its end begun. */
+  public CheckpointedRun prefetched(CheckpointedRun run) {
+    CheckpointedRun begun = prepared.remove(new RunPlace(run.path(), run.offset()));
+    return begun != null ? begun : run.prefetched();
   }
 
   /** What is left of some files that were given up. Blocks as {@link #runsOf} does. */

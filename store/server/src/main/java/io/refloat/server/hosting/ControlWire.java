@@ -109,7 +109,7 @@ public final class ControlWire {
     return open.getFilesList().stream().filter(wanted).map(ControlWire::decodeFile).toList();
   }
 
-  private static FileRef decodeFile(SortedFile file) {
+  static FileRef decodeFile(SortedFile file) {
     return new FileRef(
         new StoragePath(file.getPath()),
         file.getBytes(),

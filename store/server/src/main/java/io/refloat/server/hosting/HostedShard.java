@@ -41,6 +41,7 @@ public final class HostedShard {
   private final AtomicLong requests = new AtomicLong();
   private final CompletableFuture<CommandOutcome> opened = new CompletableFuture<>();
   private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
   private volatile @Nullable String overload;
   private volatile boolean fullCompactionWanted;
 
@@ -203,6 +204,11 @@ public final class HostedShard {
 
   CompletableFuture<CommandOutcome> opened() {
     return opened;
+  }
+
+  /** Completes when the opening ends, or has taken too long for requests to wait here. */
+  CompletableFuture<Boolean> heldUntil() {
+    return heldUntil;
   }
 
   public synchronized boolean hasServed() {

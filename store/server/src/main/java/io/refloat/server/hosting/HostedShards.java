@@ -5,6 +5,7 @@ import io.refloat.server.wal.WriteAheadLog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,15 @@ public final class HostedShards {
 
   public @Nullable HostedShard find(HostedShardId id) {
     return byId.get(id);
+  }
+
+  /**
+   * What a request to a shard that is opening should wait for, before it is tried once more. Null
+   * if it should not wait. It completes on a thread that must not be blocked, and never fails.
+   */
+  public @Nullable CompletableFuture<?> whenServing(HostedShardId id) {
+    HostedShard shard = find(id);
+    return shard == null || shard.heldUntil().isDone() ? null : shard.heldUntil();
   }
 
   /** Includes every shard that is here for the whole of the iteration. */

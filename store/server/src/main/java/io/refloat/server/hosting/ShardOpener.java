@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.recovery.RecoveryContext;
@@ -29,6 +30,9 @@ public final class ShardOpener {
   /** About a millisecond's work, which is not worth a thread. */
   private static final long BRIEF_REPLAY_BYTES = 128 << 10;
 
+  /** What its history may take without reserving it. All the rest is counted. */
+  private static final long HEAP_PER_BRIEF_OPEN = 512 << 10;
+
   private static final long LONG_REPLAY_BYTES = 2 << 20;
 
   private final ShardContext context;
@@ -39,11 +43,24 @@ public final class ShardOpener {
   private final Lifetime lifetime;
   private final Environment environment;
   private final ServerCounters counters;
+  private final ShardPreparer preparer;
+  private final Duration longestHold;
+  private final Semaphore briefOpens;
   private final Semaphore shortOpens = new Semaphore(16, true);
   private final Semaphore longOpens = new Semaphore(4, true);
 
   public ShardOpener(
-      ShardContext context, MemtableAccounting memory, RecoveryContext heir, CacheWarmer warmer) {
+      ShardContext context,
+      MemtableAccounting memory,
+      RecoveryContext heir,
+      CacheWarmer warmer,
+      Timeouts timeouts) {
+    preparer = new ShardPreparer(context, heir);
+    // Held requests use up their clients' credit, which those to other shards need too.
+    longestHold = timeouts.late().dividedBy(2);
+    briefOpens =
+        new Semaphore(
+            Math.clamp(memory.passBytes() / HEAP_PER_BRIEF_OPEN, 16, Integer.MAX_VALUE), true);
     this.warmer = warmer;
     this.context = context;
     this.memory = memory;
@@ -64,7 +81,17 @@ public final class ShardOpener {
         shards.stream().flatMap(shard -> shard.assignment().bequests().stream()).toList();
     ReplaySources gathered =
         heir.gather(bequests, () -> shards.stream().allMatch(HostedShard::isLeaving));
+    preparer.cacheEndsOf(
+        shards.stream()
+            .filter(HostedShard::isInheriting)
+            .flatMap(shard -> shard.assignment().files().stream())
+            .toList());
     shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
+    environment.after(longestHold, () -> shards.forEach(it -> it.heldUntil().complete(false)));
+  }
+
+  public ShardPreparer preparer() {
+    return preparer;
   }
 
   /** The bytes of log that the server has read, gathered or replayed. */
@@ -86,8 +113,8 @@ public final class ShardOpener {
     boolean salvages =
         !shard.assignment().givenUp().isEmpty()
             || share.inheritances().stream().anyMatch(it -> !it.lostRuns().isEmpty());
-    Semaphore turns =
-        salvages || shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
+    long work = salvages ? Long.MAX_VALUE : share.bytes();
+    Semaphore turns = turnsFor(work);
     memory.replayQueued();
     turns.acquire();
     Lifetime.Work load =
@@ -101,11 +128,19 @@ public final class ShardOpener {
             turns.release();
           }
         };
-    if (salvages || shard.ledger().replayBytes() > BRIEF_REPLAY_BYTES) {
+    if (work > BRIEF_REPLAY_BYTES) {
       lifetime.startDedicated("open-shard", load);
     } else {
       load.run();
     }
+  }
+
+  /** Brief opens only wait for storage, so memory alone limits them. The others need processors. */
+  private Semaphore turnsFor(long replayBytes) {
+    if (replayBytes <= BRIEF_REPLAY_BYTES) {
+      return briefOpens;
+    }
+    return replayBytes <= LONG_REPLAY_BYTES ? shortOpens : longOpens;
   }
 
   private void loadWhenThereIsRoom(HostedShard shard, ReplaySources.Share share)

@@ -1,7 +1,9 @@
 package io.refloat.server.lifecycle;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
@@ -31,6 +33,7 @@ public final class WitnessCalls {
   private final SharedStorage storage;
   private final Environment environment;
   private final Timeouts timeouts;
+  private final SilenceFeed silence;
 
   /** Those whose last answer was late, or none. They are not among the first that are asked. */
   private final Set<String> slow = ConcurrentHashMap.newKeySet();
@@ -41,6 +44,7 @@ public final class WitnessCalls {
       Network network,
       List<Address> coordinators,
       SharedStorage storage,
+      SilenceFeed silence,
       Environment environment,
       Timeouts timeouts) {
     this.network = network;
@@ -48,6 +52,7 @@ public final class WitnessCalls {
     this.storage = storage;
     this.environment = environment;
     this.timeouts = timeouts;
+    this.silence = silence;
   }
 
   void take(ClusterTime time) {
@@ -65,7 +70,7 @@ public final class WitnessCalls {
   /** Two servers of other machines. The calls end after a short wait. */
   List<CompletableFuture<ClockReading>> askAFew() {
     return told.getWitnessesList().stream()
-        .filter(it -> !slow.contains(it))
+        .filter(it -> !slow.contains(it) && !silence.current().suspected().contains(it))
         .limit(ASKED_AT_FIRST)
         .map(this::askBriefly)
         .toList();
@@ -103,6 +108,10 @@ public final class WitnessCalls {
 
   private CompletableFuture<ClockReading> ask(
       Address node, MethodDescriptor<WitnessRequest, ClockReport> method) {
+    if (silence.current().lost().contains(node.toString())) {
+      // It counts as silent, as it would after the wait.
+      return CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
+    }
     return TimeWire.ask(network, node, method, environment, timeouts.clockSkew());
   }
 }

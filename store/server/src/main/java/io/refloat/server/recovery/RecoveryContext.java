@@ -23,6 +23,7 @@ public record RecoveryContext(
     SharedStorage storage,
     WalSplitter stretches,
     Memory memory,
+    PreparedCheckpoints prepared,
     StragglerRule slowSplitters,
     ServerCounters counters) {
 

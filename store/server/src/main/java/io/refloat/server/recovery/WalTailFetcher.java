@@ -3,6 +3,7 @@ package io.refloat.server.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.checkpoint.CheckpointReader;
+import io.refloat.server.checkpoint.ManifestLocation;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.CheckpointedRun;
@@ -64,12 +65,7 @@ final class WalTailFetcher {
     this.heir = heir;
     this.cancelled = cancelled;
     source = new WalSpanSource(log, heir);
-    manifest =
-        log.manifest()
-            .map(
-                at ->
-                    new CheckpointReader(
-                        heir.storage(), log.incarnation(), at, log.survivingRuns()));
+    manifest = log.manifest().map(at -> readerOf(at, log, heir));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     // Twice, since the sizes of stretches are only estimates.
@@ -86,6 +82,15 @@ final class WalTailFetcher {
         Math.clamp(
             (long) AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE, MOST_AT_ONCE);
     lanes = Math.clamp(log.tail().size(), 1, useful);
+  }
+
+  private static CheckpointReader readerOf(
+      ManifestLocation at, FencedWal log, RecoveryContext heir) {
+    return heir.prepared()
+        .take(log.incarnation(), at)
+        .filter(_ -> log.survivingRuns().isEmpty())
+        .orElseGet(
+            () -> new CheckpointReader(heir.storage(), log.incarnation(), at, log.survivingRuns()));
   }
 
   void start() {
@@ -110,7 +115,7 @@ final class WalTailFetcher {
       return runs;
     }
     tailOf(bequest.epoch().value()).alsoHold(granted);
-    return runs.stream().map(CheckpointedRun::prefetched).toList();
+    return runs.stream().map(run -> manifest.orElseThrow().prefetched(run)).toList();
   }
 
   Map<StoragePath, List<FileRemains>> lostRuns() {

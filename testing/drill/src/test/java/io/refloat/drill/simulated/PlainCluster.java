@@ -41,6 +41,7 @@ final class PlainCluster {
   final MemoryStorage storage;
   final RefloatClient client;
   Faults coordinatorFaults = Faults.NONE;
+  Faults serverFaults = Faults.NONE;
   private final BalancerSettings balancer;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
@@ -110,7 +111,12 @@ final class PlainCluster {
             .withHeap(256 << 20);
     nodes.put(name, node);
     node.start(
-        "main", () -> StorageServer.start(settings, node, node.network(), shared.connect(node)));
+        "main",
+        () -> {
+          MemoryStorage own = shared.connect(node);
+          own.inject((call, path) -> serverFaults.fateOf(call, path));
+          StorageServer.start(settings, node, node.network(), own);
+        });
   }
 
   void kill(String name) {
