@@ -35,11 +35,64 @@
       <version>${aws.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.refloat</groupId>
-      <artifactId>refloat-backup</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
+      <!-- For credentials that come from a role, as they do on Kubernetes. -->
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sts</artifactId>
+      <version>${aws.version}</version>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion><groupId>software.amazon.awssdk</groupId><artifactId>netty-nio-client</artifactId></exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Gathering jars would ask for this one too, which ./refloat does not build. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!refloat.lib</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.refloat</groupId>
+          <artifactId>refloat-backup</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+    <!-- ./refloat gathers what it does not have already into the folder that it names. -->
+    <profile>
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>refloat.lib</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>compile</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <includeGroupIds>software.amazon,org.apache.httpcomponents,org.reactivestreams</includeGroupIds>
+                  <outputDirectory>${refloat.lib}</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

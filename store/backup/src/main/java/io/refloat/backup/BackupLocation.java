@@ -33,7 +33,15 @@ public record BackupLocation(String text) {
     return new BackupLocation(isFolder ? Path.of(typed).toAbsolutePath().toString() : typed);
   }
 
-  /** Contacts nobody. The caller closes the result. */
+  /** In a source tree, builds the add-on that this place needs, which a node cannot do itself. */
+  public BackupLocation withAddOnBuilt() {
+    if (S3.matcher(text).matches()) {
+      AddOns.jars("s3");
+    }
+    return this;
+  }
+
+  /** The caller closes the result. */
   public BackupRepository open() {
     Matcher s3 = S3.matcher(text);
     if (!s3.matches()) {

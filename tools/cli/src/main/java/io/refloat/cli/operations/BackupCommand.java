@@ -74,7 +74,7 @@ public final class BackupCommand {
 
     @Override
     OperationRequest unpaced() {
-      return OperationRequest.createBackup(table, name, BackupLocation.parse(where).text());
+      return OperationRequest.createBackup(table, name, BackupLocation.parse(where).withAddOnBuilt().text());
     }
   }
 
@@ -105,7 +105,7 @@ public final class BackupCommand {
     @Override
     OperationRequest unpaced() {
       String as = table != null ? table : using(where, it -> it.find(name).header().getTable());
-      var request = OperationRequest.restoreBackup(name, BackupLocation.parse(where).text(), as);
+      var request = OperationRequest.restoreBackup(name, BackupLocation.parse(where).withAddOnBuilt().text(), as);
       return maxAge == null ? request : request.withMaxAge(maxAge);
     }
   }
