@@ -243,7 +243,7 @@ class BackupTest {
   }
 
   private OperationRequest restore(String name) {
-    return restoreBackup(name, where.toString(), "r");
+    return restoreBackup(name, where.toString(), "r").withDeadline(Duration.ofMinutes(20));
   }
 
   private static Admin admin(PlainCluster cluster) {

@@ -74,7 +74,8 @@ public final class BackupCommand {
 
     @Override
     OperationRequest unpaced() {
-      return OperationRequest.createBackup(table, name, BackupLocation.parse(where).withAddOnBuilt().text());
+      return OperationRequest.createBackup(
+          table, name, BackupLocation.parse(where).withAddOnBuilt().text());
     }
   }
 
@@ -105,7 +106,9 @@ public final class BackupCommand {
     @Override
     OperationRequest unpaced() {
       String as = table != null ? table : using(where, it -> it.find(name).header().getTable());
-      var request = OperationRequest.restoreBackup(name, BackupLocation.parse(where).withAddOnBuilt().text(), as);
+      var request =
+          OperationRequest.restoreBackup(
+              name, BackupLocation.parse(where).withAddOnBuilt().text(), as);
       return maxAge == null ? request : request.withMaxAge(maxAge);
     }
   }
