@@ -31,6 +31,7 @@ final class OutstandingRequests {
   private final NavigableSet<Request> scans = new TreeSet<>(BY_TIMEOUT);
 
   private int count;
+  private int awaited;
   private long bytes;
   private long nextNumber = 1;
 
@@ -54,6 +55,7 @@ final class OutstandingRequests {
       request.beganNanos = nowNanos;
     }
     count++;
+    awaited += request.awaited ? 1 : 0;
     bytes += request.bytes;
   }
 
@@ -63,6 +65,7 @@ final class OutstandingRequests {
       scans.remove(request);
     }
     count--;
+    awaited -= request.awaited ? 1 : 0;
     bytes -= request.bytes;
   }
 
@@ -78,8 +81,9 @@ final class OutstandingRequests {
         : oldest;
   }
 
-  int count() {
-    return count;
+  /** Those that are awaited count as one, since no wait would bring more from their callers. */
+  int countToPaceBy() {
+    return count - awaited + Math.min(awaited, 1);
   }
 
   long bytes() {

@@ -32,6 +32,9 @@ final class Request {
   /** When its timeout began: at its admission, or for a scan with the read that it is part of. */
   long beganNanos;
 
+  /** Its caller sends no more until it has the answer. */
+  boolean awaited;
+
   boolean ended;
   boolean abandoned;
 

@@ -15,20 +15,25 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
-record RoutedTransport(Router router, Environment environment, @Nullable TablePin pin)
+record RoutedTransport(Router router, Environment environment, @Nullable TablePin pin, boolean isAwaited)
     implements RowTransport {
   /** Work that is part of other work shares its pin. */
   @Override
   public RowTransport pinned(long tableId) {
     return pin != null && tableId == 0
         ? this
-        : new RoutedTransport(router, environment, new TablePin(tableId));
+        : new RoutedTransport(router, environment, new TablePin(tableId), isAwaited);
+  }
+
+  @Override
+  public RowTransport awaited() {
+    return new RoutedTransport(router, environment, pin, true);
   }
 
   @Override
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
     List<Request> requests = Request.writes(table, pin, changes);
-    router.submit(table, requests);
+    router.submit(table, marked(requests));
     return Request.outcomesOf(requests);
   }
 
@@ -36,7 +41,7 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
   public List<CompletableFuture<Outcome>> write(
       String table, List<Change> changes, CompletableFuture<?> abandoned) {
     List<Request> requests = Request.writes(table, pin, changes);
-    router.submit(table, requests, abandoned);
+    router.submit(table, marked(requests), abandoned);
     return Request.outcomesOf(requests);
   }
 
@@ -49,7 +54,7 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
   public List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
     var requests = new ArrayList<Request>(gets.size());
     gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));
-    router.submit(table, requests);
+    router.submit(table, marked(requests));
     return requests.stream().map(each -> each.result.thenApply(Got.class::cast)).toList();
   }
 
@@ -65,7 +70,14 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
   }
 
   private CompletableFuture<Message> submit(Request request) {
-    router.submit(request.table, List.of(request));
+    router.submit(request.table, marked(List.of(request)));
     return request.result;
+  }
+
+  private List<Request> marked(List<Request> requests) {
+    for (Request request : requests) {
+      request.awaited = isAwaited;
+    }
+    return requests;
   }
 }

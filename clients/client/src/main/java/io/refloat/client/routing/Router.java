@@ -73,7 +73,7 @@ public final class Router implements AutoCloseable {
   }
 
   public RowTransport transport() {
-    return new RoutedTransport(this, environment, null);
+    return new RoutedTransport(this, environment, null, false);
   }
 
   @Override
@@ -116,7 +116,7 @@ public final class Router implements AutoCloseable {
   }
 
   private void endTurn() {
-    for (ServerBatcher.Call call : links.takeCalls(environment.nanos(), outstanding.count())) {
+    for (ServerBatcher.Call call : links.takeCalls(environment.nanos(), outstanding.countToPaceBy())) {
       call.attempts().forEach(attempt -> attempt.request.inDoubt++);
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }
