@@ -1,5 +1,8 @@
 package io.refloat.protocol;
 
+import java.util.concurrent.Executor;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -37,6 +40,20 @@ final class EventLoops {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     private Clients() {}
+  }
+
+  /** For an application's clients. Only with epoll, whose waits an interrupt leaves alone. */
+  static final class Callers {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(
+            new DefaultThreadFactory("refloat-loop", true), EpollIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... rest) {
+            return new CallerLoop(this, threads, io);
+          }
+        };
+
+    private Callers() {}
   }
 
   /** For heartbeats. */

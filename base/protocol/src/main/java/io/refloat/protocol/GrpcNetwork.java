@@ -1,5 +1,7 @@
 package io.refloat.protocol;
 
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.Epoll;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
@@ -77,6 +79,7 @@ public final class GrpcNetwork implements Network {
   private volatile Set<Address> controlPeers = Set.of();
   private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
+  private volatile boolean lendsLoops;
   private volatile boolean offersToRelay;
 
   /** With the {@link ProcessCredentials}, and no metrics. */
@@ -267,6 +270,12 @@ public final class GrpcNetwork implements Network {
     portHasOwnLoops = true;
   }
 
+  /** Lets a {@link BlockingCaller} run its own call. Called before the first, and returns this. */
+  public GrpcNetwork lendingLoopsToCallers() {
+    lendsLoops = Epoll.isAvailable();
+    return this;
+  }
+
   /** Offers the nodes that this one calls to relay for them. Called before the first call. */
   public void offerToRelayAt(Address own) {
     paths.introduceAs(own);
@@ -287,6 +296,8 @@ public final class GrpcNetwork implements Network {
     NettyChannelBuilder builder = channelFor(socket, tls);
     if (controlPeers.contains(peer)) {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
+    } else if (lendsLoops) {
+      builder.eventLoopGroup(EventLoops.Callers.GROUP).channelType(EpollSocketChannel.class);
     }
     builder
         .directExecutor()

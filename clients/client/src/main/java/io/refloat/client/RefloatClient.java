@@ -74,13 +74,13 @@ public final class RefloatClient implements AutoCloseable {
    * system property {@code refloat.tls}, names a folder from {@code refloat certs issue}.
    */
   public static RefloatClient connect(List<Address> coordinators, ClientOptions options) {
-    return connect(coordinators, options, new GrpcNetwork(), Environment.system());
+    return connect(coordinators, options, new GrpcNetwork().lendingLoopsToCallers(), Environment.system());
   }
 
   /** Connects with mutual TLS, as the holder of {@code credentials}. */
   public static RefloatClient connect(
       List<Address> coordinators, ClientOptions options, TlsCredentials credentials) {
-    var network = new GrpcNetwork(Optional.of(credentials), Metrics.NONE);
+    var network = new GrpcNetwork(Optional.of(credentials), Metrics.NONE).lendingLoopsToCallers();
     return connect(coordinators, options, network, Environment.system());
   }
 

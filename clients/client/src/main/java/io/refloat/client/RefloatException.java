@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.protocol.BlockingCaller;
 import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure;
 import java.time.Duration;
@@ -153,7 +154,7 @@ public class RefloatException extends RuntimeException {
   /** Makes a call that has a deadline of its own, and waits for it. */
   static <T> T await(Supplier<CompletableFuture<T>> call, boolean changes) {
     try {
-      return call.get().get();
+      return BlockingCaller.await(call);
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
       failure.fillInStackTrace();
