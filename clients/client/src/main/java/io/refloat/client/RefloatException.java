@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import java.util.function.Function;
 import io.refloat.protocol.BlockingCaller;
 import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure;
@@ -137,11 +138,16 @@ public class RefloatException extends RuntimeException {
   /** Makes {@code future} fail only with a RefloatException, and complete on {@code callbacks}. */
   static <T> CompletableFuture<T> translating(
       CompletableFuture<T> future, boolean changes, Executor callbacks) {
-    var translated = new CompletableFuture<T>();
+    return translating(future, value -> value, changes, callbacks);
+  }
+
+  /** The same with a {@code result} for its value, which must not throw. */
+  static <T, R> CompletableFuture<R> translating(CompletableFuture<T> future, Function<T, R> result, boolean changes, Executor callbacks) {
+    var translated = new CompletableFuture<R>();
     BiConsumer<T, @Nullable Throwable> complete =
         (value, failure) -> {
           if (failure == null) {
-            translated.complete(value);
+            translated.complete(result.apply(value));
           } else {
             translated.completeExceptionally(from(failure, changes));
           }
@@ -153,8 +159,12 @@ public class RefloatException extends RuntimeException {
 
   /** Makes a call that has a deadline of its own, and waits for it. */
   static <T> T await(Supplier<CompletableFuture<T>> call, boolean changes) {
+    return await(BlockingCaller.send(call), changes);
+  }
+
+  static <T> T await(CompletableFuture<T> answer, boolean changes) {
     try {
-      return BlockingCaller.await(call);
+      return answer.get();
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
       failure.fillInStackTrace();

@@ -22,17 +22,11 @@ public record Row(ByteString key, List<Cell> cells) {
   }
 
   static Row of(io.refloat.protocol.data.Row message) {
-    return new Row(
-        message.getKey(),
-        message.getCellsList().stream()
-            .map(
-                c ->
-                    new Cell(
-                        c.getFamily(),
-                        c.getQualifier(),
-                        c.getTimestampMicros(),
-                        c.getValue(),
-                        c.getPicked()))
-            .toList());
+    var cells = new Cell[message.getCellsCount()];
+    for (int i = 0; i < cells.length; i++) {
+      var it = message.getCells(i);
+      cells[i] = new Cell(it.getFamily(), it.getQualifier(), it.getTimestampMicros(), it.getValue(), it.getPicked());
+    }
+    return new Row(message.getKey(), List.of(cells));
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.protocol.BlockingCaller;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.RowPosition;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scanner implements Iterable<Row> {
   private static final int MAX_PAGE_ROWS = 10_000;
   private static final int SHORT_PAGE_BYTES = 64 << 10;
+  private static final int SHORT_PAGE_ROWS = 2_048;
 
   /** Of a row that is returned whole, which it must be held in memory to be. */
   private static final long MAX_ROW_BYTES = 256 << 20;
@@ -149,9 +151,9 @@ public final class Scanner implements Iterable<Row> {
 
   private void fetchPage() {
     CompletableFuture<List<Row>> page =
-        nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run);
+        BlockingCaller.send(() -> nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run));
     try {
-      RefloatException.await(() -> page, false);
+      RefloatException.await(page, false);
     } finally {
       // After an interrupt, the rows are either taken here or left for the next call.
       page.cancel(false);
@@ -236,13 +238,13 @@ public final class Scanner implements Iterable<Row> {
   }
 
   private List<Row> advance(ByteString from, ScanReply reply) {
-    lastPageWasShort = reply.getSerializedSize() < SHORT_PAGE_BYTES;
+    lastPageWasShort = isShort(reply);
     ByteString cutKey = cut == null ? from : cut.key;
     if (reply.getRowChanged()) {
       beginRowAgain(cutKey);
       return List.of();
     }
-    var rows = new ArrayList<Row>();
+    var rows = new ArrayList<Row>(reply.getRowsCount());
     reply.getRowsList().forEach(row -> rows.add(Row.of(row)));
     if (!reply.hasCut() && cut == null) {
       rowsLeft -= rows.size();
@@ -265,6 +267,12 @@ public final class Scanner implements Iterable<Row> {
       return rows;
     }
     return last ? List.of(new Row(piece.key(), List.copyOf(row.cells))) : List.of();
+  }
+
+  /** Measuring a page costs half as much as parsing it, and after the last nobody asks. */
+  private boolean isShort(ScanReply reply) {
+    boolean isLast = reply.getRowsCount() == rowsLeft && !reply.hasCut();
+    return !isLast && reply.getRowsCount() < SHORT_PAGE_ROWS && reply.getSerializedSize() < SHORT_PAGE_BYTES;
   }
 
   private CutRow take(Row piece, ScanReply reply) {

@@ -1,5 +1,8 @@
 package io.refloat.client;
 
+import io.refloat.protocol.BlockingCaller;
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
@@ -125,11 +128,11 @@ public final class Table {
 
   /** Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. */
   public List<WriteResult> writeAll(List<RowChange> changes) {
-    var results = new ArrayList<WriteResult>();
+    var results = new ArrayList<WriteResult>(changes.size());
     var failures = new TreeMap<Integer, RefloatException>();
-    for (CompletableFuture<WriteResult> write : awaited().writeAllAsync(changes)) {
+    for (var write : BlockingCaller.sendAll(() -> awaited().writeAllAsync(changes))) {
       try {
-        results.add(RefloatException.await(() -> write, true));
+        results.add(RefloatException.await(write, true));
       } catch (RefloatException e) {
         failures.put(results.size() + failures.size(), e);
       }
@@ -151,7 +154,7 @@ public final class Table {
   }
 
   private List<CompletableFuture<WriteResult>> sendInRowOrder(List<RowChange> changes) {
-    var messages = new ArrayList<Change>();
+    var messages = new ArrayList<Change>(changes.size());
     var invalid = new TreeMap<Integer, RefloatException>();
     for (RowChange change : changes) {
       try {
@@ -160,16 +163,18 @@ public final class Table {
         invalid.put(messages.size() + invalid.size(), e);
       }
     }
-    var firstOfRow = new LinkedHashMap<ByteString, Change>();
-    messages.forEach(change -> firstOfRow.putIfAbsent(change.getRow(), change));
-    var sent = sendAll(List.copyOf(firstOfRow.values())).iterator();
+    Set<ByteString> rows = Sets.newHashSetWithExpectedSize(messages.size());
+    List<Change> firstOfRow = messages.stream().filter(it -> rows.add(it.getRow())).toList();
+    var sent = sendAll(firstOfRow).iterator();
     var lastOfRow = new HashMap<ByteString, CompletableFuture<WriteResult>>();
-    var results = new ArrayList<CompletableFuture<WriteResult>>();
+    var results = new ArrayList<CompletableFuture<WriteResult>>(changes.size());
     for (Change change : messages) {
-      results.add(
-          lastOfRow.compute(
-              change.getRow(),
-              (row, before) -> before == null ? resultOf(sent.next()) : sendAfter(before, change)));
+      CompletableFuture<WriteResult> before = lastOfRow.get(change.getRow());
+      var result = before == null ? resultOf(sent.next()) : sendAfter(before, change);
+      results.add(result);
+      if (firstOfRow.size() < messages.size()) {
+        lastOfRow.put(change.getRow(), result);
+      }
     }
     invalid.forEach((index, e) -> results.add(index, CompletableFuture.failedFuture(e)));
     return results;
@@ -219,8 +224,8 @@ public final class Table {
     var found = new ArrayList<Optional<Row>>(rows.size());
     // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
     for (List<ByteString> part : Lists.partition(rows, GETS_AT_ONCE)) {
-      for (CompletableFuture<Optional<Row>> get : batch.sendGets(part, cells)) {
-        found.add(RefloatException.await(() -> get, false));
+      for (var get : BlockingCaller.sendAll(() -> batch.sendGets(part, cells))) {
+        found.add(RefloatException.await(get, false));
       }
     }
     return found;
@@ -310,13 +315,11 @@ public final class Table {
   }
 
   private CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
-    return RefloatException.translating(
-        answer.thenApply(
-            outcome ->
-                !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
-                    ? APPLIED
-                    : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList())),
-        true,
-        callbacks);
+    return RefloatException.translating(answer, Table::resultOf, true, callbacks);
+  }
+
+  private static WriteResult resultOf(Outcome outcome) {
+    return !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
+        ? APPLIED : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList());
   }
 }

@@ -91,7 +91,13 @@ final class Request {
   }
 
   static List<CompletableFuture<Outcome>> outcomesOf(List<Request> writes) {
-    return writes.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
+    return writes.stream().map(Request::<Outcome>answer).toList();
+  }
+
+  /** {@code M} is what answers its kind. A future that did the cast would cost more. */
+  @SuppressWarnings("unchecked")
+  <M extends Message> CompletableFuture<M> answer() {
+    return (CompletableFuture<M>) result;
   }
 
   /** Runs an action at an event. Once all requests have ended, the event no longer holds them. */

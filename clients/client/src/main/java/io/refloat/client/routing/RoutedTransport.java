@@ -55,7 +55,7 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
     var requests = new ArrayList<Request>(gets.size());
     gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));
     router.submit(table, marked(requests));
-    return requests.stream().map(each -> each.result.thenApply(Got.class::cast)).toList();
+    return requests.stream().map(Request::<Got>answer).toList();
   }
 
   @Override
@@ -66,12 +66,12 @@ record RoutedTransport(Router router, Environment environment, @Nullable TablePi
   @Override
   public Scans scansWithOneTimeout(String table) {
     long now = environment.nanos();
-    return scan -> submit(Request.scan(table, pin, scan, now)).thenApply(ScanReply.class::cast);
+    return scan -> submit(Request.scan(table, pin, scan, now));
   }
 
-  private CompletableFuture<Message> submit(Request request) {
+  private CompletableFuture<ScanReply> submit(Request request) {
     router.submit(request.table, marked(List.of(request)));
-    return request.result;
+    return request.answer();
   }
 
   private List<Request> marked(List<Request> requests) {
