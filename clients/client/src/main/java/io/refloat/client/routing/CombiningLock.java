@@ -25,7 +25,10 @@ final class CombiningLock {
   /** A batch is worth the wait, and is sent by its own thread rather than all by the holder. */
   private static final long LARGEST_LEFT_EVENT_BYTES = 128 << 10;
 
-  private final Lock lock = new ReentrantLock();
+  /** Some microseconds: longer than most turns, and less than it costs to sleep and be woken. */
+  private static final int SPINS = 256;
+
+  private final ReentrantLock lock = new ReentrantLock();
   private final Runnable endOfEach;
   private final Queue<Left> left = new ConcurrentLinkedQueue<>();
   private final AtomicLong leftBytes = new AtomicLong();
@@ -41,9 +44,19 @@ final class CombiningLock {
 
   /** Runs an event on this thread, after all that were left before it. */
   void take(Runnable event) {
-    lock.lock();
+    spinOrWaitForLock();
     runAndUnlock(event);
     runWhatIsLeft();
+  }
+
+  private void spinOrWaitForLock() {
+    for (int i = 0; i < SPINS; i++) {
+      if (!lock.isLocked() && lock.tryLock()) {
+        return;
+      }
+      Thread.onSpinWait();
+    }
+    lock.lock();
   }
 
   /** Runs an event that holds so much memory, now or as soon as the present turn is over. */
