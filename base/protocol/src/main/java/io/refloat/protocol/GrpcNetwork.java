@@ -1,7 +1,5 @@
 package io.refloat.protocol;
 
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.Epoll;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
@@ -31,6 +29,8 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;

@@ -7,9 +7,9 @@ import java.time.Duration;
  * an append. One write costs nearly as much as fifty, because an append takes three syncs. If all
  * left whenever they could, they would keep a cluster flat out at almost any load.
  *
- * <p>The gap grows with what is outstanding. Callers that await their answers get none,
- * since it would only slow them. Hundreds at a time show an application that does not
- * stop for its answers, so that waiting gathers more.
+ * <p>The gap grows with what is outstanding. Callers that await their answers get none, since it
+ * would only slow them. Hundreds at a time show an application that does not stop for its answers,
+ * so that waiting gathers more.
  *
  * @param outstanding unanswered requests, to all servers
  */
