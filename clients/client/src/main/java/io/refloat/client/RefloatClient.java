@@ -74,7 +74,8 @@ public final class RefloatClient implements AutoCloseable {
    * system property {@code refloat.tls}, names a folder from {@code refloat certs issue}.
    */
   public static RefloatClient connect(List<Address> coordinators, ClientOptions options) {
-    return connect(coordinators, options, new GrpcNetwork().lendingLoopsToCallers(), Environment.system());
+    return connect(
+        coordinators, options, new GrpcNetwork().lendingLoopsToCallers(), Environment.system());
   }
 
   /** Connects with mutual TLS, as the holder of {@code credentials}. */

@@ -1,9 +1,8 @@
 package io.refloat.client;
 
-import java.util.function.Function;
-import io.refloat.protocol.BlockingCaller;
 import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure;
+import io.refloat.protocol.BlockingCaller;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +142,8 @@ public class RefloatException extends RuntimeException {
   }
 
   /** The same with a {@code result} for its value, which must not throw. */
-  static <T, R> CompletableFuture<R> translating(CompletableFuture<T> future, Function<T, R> result, boolean changes, Executor callbacks) {
+  static <T, R> CompletableFuture<R> translating(
+      CompletableFuture<T> future, Function<T, R> result, boolean changes, Executor callbacks) {
     var translated = new CompletableFuture<R>();
     BiConsumer<T, @Nullable Throwable> complete =
         (value, failure) -> {

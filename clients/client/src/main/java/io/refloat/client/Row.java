@@ -25,7 +25,13 @@ public record Row(ByteString key, List<Cell> cells) {
     var cells = new Cell[message.getCellsCount()];
     for (int i = 0; i < cells.length; i++) {
       var it = message.getCells(i);
-      cells[i] = new Cell(it.getFamily(), it.getQualifier(), it.getTimestampMicros(), it.getValue(), it.getPicked());
+      cells[i] =
+          new Cell(
+              it.getFamily(),
+              it.getQualifier(),
+              it.getTimestampMicros(),
+              it.getValue(),
+              it.getPicked());
     }
     return new Row(message.getKey(), List.of(cells));
   }

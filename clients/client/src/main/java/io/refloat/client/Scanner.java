@@ -1,7 +1,7 @@
 package io.refloat.client;
 
-import io.refloat.protocol.BlockingCaller;
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.RowPosition;
 import io.refloat.protocol.data.ScanReply;
@@ -151,7 +151,8 @@ public final class Scanner implements Iterable<Row> {
 
   private void fetchPage() {
     CompletableFuture<List<Row>> page =
-        BlockingCaller.send(() -> nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run));
+        BlockingCaller.send(
+            () -> nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run));
     try {
       RefloatException.await(page, false);
     } finally {
@@ -272,7 +273,9 @@ public final class Scanner implements Iterable<Row> {
   /** Measuring a page costs half as much as parsing it, and after the last nobody asks. */
   private boolean isShort(ScanReply reply) {
     boolean isLast = reply.getRowsCount() == rowsLeft && !reply.hasCut();
-    return !isLast && reply.getRowsCount() < SHORT_PAGE_ROWS && reply.getSerializedSize() < SHORT_PAGE_BYTES;
+    return !isLast
+        && reply.getRowsCount() < SHORT_PAGE_ROWS
+        && reply.getSerializedSize() < SHORT_PAGE_BYTES;
   }
 
   private CutRow take(Row piece, ScanReply reply) {

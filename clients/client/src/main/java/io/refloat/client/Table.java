@@ -1,12 +1,11 @@
 package io.refloat.client;
 
-import io.refloat.protocol.BlockingCaller;
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
+import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
@@ -15,9 +14,9 @@ import io.refloat.protocol.data.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -320,6 +319,7 @@ public final class Table {
 
   private static WriteResult resultOf(Outcome outcome) {
     return !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
-        ? APPLIED : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList());
+        ? APPLIED
+        : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList());
   }
 }

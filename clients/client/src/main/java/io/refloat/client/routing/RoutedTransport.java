@@ -1,6 +1,5 @@
 package io.refloat.client.routing;
 
-import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -15,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
-record RoutedTransport(Router router, Environment environment, @Nullable TablePin pin, boolean isAwaited)
+record RoutedTransport(
+    Router router, Environment environment, @Nullable TablePin pin, boolean isAwaited)
     implements RowTransport {
   /** Work that is part of other work shares its pin. */
   @Override

@@ -116,7 +116,8 @@ public final class Router implements AutoCloseable {
   }
 
   private void endTurn() {
-    for (ServerBatcher.Call call : links.takeCalls(environment.nanos(), outstanding.countToPaceBy())) {
+    for (ServerBatcher.Call call :
+        links.takeCalls(environment.nanos(), outstanding.countToPaceBy())) {
       call.attempts().forEach(attempt -> attempt.request.inDoubt++);
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }

@@ -15,6 +15,10 @@ import com.google.protobuf.WireFormat;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses a request only if every field in it is one that the gateway acts on. Protobuf would skip
@@ -86,13 +90,53 @@ final class StrictParser {
   /** Field 7, a number. It is newer than our generated classes. */
   private static final int TIMESTAMP_ORIGIN_TAG = 7 << 3;
 
+  private static final Map<Descriptor, Kind> KINDS = new ConcurrentHashMap<>();
+
   private StrictParser() {}
+
+  /** What has been found out about a kind of message, so that no field is looked up twice. */
+  private static final class Kind {
+    final Descriptor descriptor;
+
+    /** The supported fields that have been met, by their tags. */
+    final AtomicReferenceArray<@Nullable Field> met = new AtomicReferenceArray<>(256);
+
+    Kind(Descriptor descriptor) {
+      this.descriptor = descriptor;
+    }
+
+    /** Null for a field of the API that the gateway does not act on. */
+    @Nullable Field supported(int tag) {
+      boolean fits = tag >= 0 && tag < met.length();
+      Field known = fits ? met.get(tag) : null;
+      if (known != null) {
+        return known;
+      }
+      FieldDescriptor field = fieldOf(descriptor, tag);
+      if (!SUPPORTED_FIELDS.containsEntry(descriptor.getName(), field.getName())) {
+        return null;
+      }
+      boolean nests = field.getType() == FieldDescriptor.Type.MESSAGE;
+      var found = new Field(nests ? kindOf(field.getMessageType()) : null);
+      if (fits) {
+        met.set(tag, found);
+      }
+      return found;
+    }
+  }
+
+  private record Field(@Nullable Kind nested) {}
+
+  private static Kind kindOf(Descriptor descriptor) {
+    return KINDS.computeIfAbsent(descriptor, Kind::new);
+  }
 
   /** The result's keys and values are views of {@code wire}, which must not change. */
   @SuppressWarnings("unchecked") // a message's parser makes messages of its own class
   static <Q extends Message> Q parse(Q prototype, byte[] wire, Reservation held) {
     try {
-      long parts = check(CodedInputStream.newInstance(wire), prototype.getDescriptorForType(), 0);
+      long parts =
+          check(CodedInputStream.newInstance(wire), kindOf(prototype.getDescriptorForType()), 0);
       // Its bytes once more, for names that are decoded and for the copy that goes to a server.
       held.add(parts * HEAP_PER_PART + wire.length);
       CodedInputStream input = UnsafeByteOperations.unsafeWrap(wire).newCodedInput();
@@ -104,26 +148,27 @@ final class StrictParser {
   }
 
   /** Returns how many objects the message will become. */
-  private static long check(CodedInputStream wire, Descriptor kind, int depth) throws IOException {
+  private static long check(CodedInputStream wire, Kind kind, int depth) throws IOException {
     if (depth > DEEPEST) {
       throw invalid("the request is nested too deeply");
     }
     long parts = 1;
     for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
-      if (tag == TIMESTAMP_ORIGIN_TAG && kind.getName().equals("Mutation")) {
+      if (tag == TIMESTAMP_ORIGIN_TAG && kind.descriptor.getName().equals("Mutation")) {
         wire.skipField(tag);
         parts += 3; // a set of unknown fields
         continue;
       }
-      FieldDescriptor field = fieldOf(kind, tag);
-      if (!SUPPORTED_FIELDS.containsEntry(kind.getName(), field.getName())) {
+      Field supported = kind.supported(tag);
+      if (supported == null) {
+        FieldDescriptor field = fieldOf(kind.descriptor, tag);
         // Some clients send a field that is false or empty, which means the same as its absence.
         if (field.hasPresence() || field.isRepeated() || wire.readRawVarint64() != 0) {
           throw unimplemented(field.getFullName());
         }
-      } else if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+      } else if (supported.nested != null) {
         int outer = wire.pushLimit(wire.readRawVarint32());
-        parts += check(wire, field.getMessageType(), depth + 1);
+        parts += check(wire, supported.nested, depth + 1);
         wire.popLimit(outer);
       } else {
         wire.skipField(tag);

@@ -50,7 +50,7 @@ final class BulkWrite {
   BulkWrite(List<MutateRowsRequest.Entry> entries, GatewayCall call) {
     this.call = call;
     this.outcomes = new Status[entries.size()];
-    Map<ByteString, List<RowEntries.Entry>> byRow = new LinkedHashMap<>();
+    Map<ByteString, List<RowEntries.Entry>> byRow = LinkedHashMap.newLinkedHashMap(entries.size());
     for (int index = 0; index < entries.size(); index++) {
       MutateRowsRequest.Entry entry = entries.get(index);
       try {
@@ -138,14 +138,18 @@ final class BulkWrite {
       var response = MutateRowsResponse.newBuilder();
       for (Status outcome : part) {
         response.addEntries(
-            MutateRowsResponse.Entry.newBuilder()
-                .setIndex(index++)
-                .setStatus(
-                    com.google.rpc.Status.newBuilder()
-                        .setCode(outcome.getCode().value())
-                        .setMessage(Objects.requireNonNullElse(outcome.getDescription(), ""))));
+            MutateRowsResponse.Entry.newBuilder().setIndex(index++).setStatus(onTheWire(outcome)));
       }
       out.accept(response.build());
     }
+  }
+
+  private static com.google.rpc.Status onTheWire(Status outcome) {
+    return outcome.isOk()
+        ? com.google.rpc.Status.getDefaultInstance()
+        : com.google.rpc.Status.newBuilder()
+            .setCode(outcome.getCode().value())
+            .setMessage(Objects.requireNonNullElse(outcome.getDescription(), ""))
+            .build();
   }
 }

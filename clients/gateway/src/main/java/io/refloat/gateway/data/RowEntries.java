@@ -1,5 +1,6 @@
 package io.refloat.gateway.data;
 
+import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import java.util.ArrayDeque;
@@ -31,6 +32,14 @@ final class RowEntries {
 
   RowEntries(List<Entry> entries, ObjIntConsumer<Status> outcomes) {
     this.outcomes = outcomes;
+    if (entries.size() == 1) {
+      groups.add(entries);
+    } else {
+      group(entries);
+    }
+  }
+
+  private void group(List<Entry> entries) {
     Set<ColumnName> columnsSet = new HashSet<>();
     long mutations = 0;
     long bytes = 0;
@@ -57,13 +66,13 @@ final class RowEntries {
 
   /** What to apply next, as one change. */
   RowMutations next() {
-    return RowMutations.joined(groups.element().stream().map(Entry::mutations).toList());
+    return RowMutations.joined(Lists.transform(groups.element(), Entry::mutations));
   }
 
   /** Takes the outcome of {@link #next}. If that was at fault, its halves are tried in turn. */
   void ended(Status outcome) {
     List<Entry> group = groups.remove();
-    boolean atFault = AT_FAULT.contains(outcome.getCode());
+    boolean atFault = !outcome.isOk() && AT_FAULT.contains(outcome.getCode());
     if (atFault && group.size() > 1) {
       groups.addFirst(group.subList(group.size() / 2, group.size()));
       groups.addFirst(group.subList(0, group.size() / 2));
