@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The loop's thread takes it back as soon as anyone else has work for it, or the caller stays away.
  * It lives as long as the process. See journal/client-request-path.md.
  */
-@SuppressWarnings("deprecation") // Netty still calls the methods for channels
+@SuppressWarnings("deprecation") // Netty's interfaces still require those methods
 final class CallerLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
   /** A loan ends between this and twice this after the caller's last request, answered or not. */
   private static final long LOAN_NANOS = Duration.ofMillis(10).toNanos();
@@ -135,7 +136,9 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   /** Whoever makes {@code wanted} false then wakes the loop. */
   private void runWhile(BooleanSupplier wanted) {
     IoHandlerContext context = new Turns(wanted);
-    running.lock();
+    if (!tryToRun()) {
+      return;
+    }
     try {
       runner = Thread.currentThread();
       runTasks();
@@ -147,6 +150,11 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
       runner = null;
       running.unlock();
     }
+  }
+
+  /** Gives up in time, or the loop's thread could not end a loan that began while it waited. */
+  private boolean tryToRun() {
+    return Uninterruptibles.tryLockUninterruptibly(running, LOAN_NANOS, TimeUnit.NANOSECONDS);
   }
 
   private void runTasks() {
@@ -197,7 +205,6 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   }
 
   @Override
-  @Deprecated
   public ChannelFuture register(Channel channel, ChannelPromise promise) {
     return register(promise);
   }
@@ -245,7 +252,6 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   }
 
   @Override
-  @Deprecated
   public void shutdown() {
     shutdownGracefully();
   }

@@ -73,7 +73,7 @@ class CallerLoopTest {
         };
 
     IntStream.range(0, 3)
-        .mapToObj(_ -> CompletableFuture.runAsync(bursts, Thread.ofPlatform()::start))
+        .mapToObj(i -> CompletableFuture.runAsync(bursts, work -> new Thread(work).start()))
         .toList()
         .forEach(CompletableFuture::join);
   }
@@ -83,7 +83,7 @@ class CallerLoopTest {
     // Several in a row, as a callback also runs here if it is added after the answer has come.
     for (int inARow = 0; inARow < 20; ) {
       Thread reader =
-          BlockingCaller.send(() -> echo(1).thenApply(_ -> Thread.currentThread())).join();
+          BlockingCaller.send(() -> echo(1).thenApply(it -> Thread.currentThread())).join();
       inARow = reader.equals(Thread.currentThread()) ? inARow + 1 : 0;
       assertThat(System.nanoTime() - giveUp).as("the loop was never lent").isNegative();
     }
