@@ -36,6 +36,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## Procedures and the coordinator
 
+- [Snapshots, undo and range deletes](snapshots.md)
 - [One cluster version](cluster-version.md), and [a stored cluster that every build must open](stored-cluster-fixture.md)
 - [Backups](backups.md)
 - [Procedures: snapshots, and speed](procedure-snapshots-and-speed.md)

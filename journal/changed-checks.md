@@ -231,3 +231,5 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | A file that is all deleted is now [compacted for that](garbage.md). Not yet reviewed |
 | `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. Not yet reviewed |
 | `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | The promise was either. `Admin.cancel` left the list, as the scripted coordinator has no such method. Not yet reviewed |
+| `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go. Not yet reviewed |
+| `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | The method is new. Not yet reviewed |

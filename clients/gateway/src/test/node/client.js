@@ -23,7 +23,8 @@ async function tables(table) {
   assert.ok((await instance.getTables())[0].some(each => each.id === table.id));
   const [samples] = await table.sampleRowKeys();
   assert.deepEqual(samples.map(sample => sample.key.toString()), ['m', '']);
-  await assert.rejects(table.deleteRows('a'), {code: UNIMPLEMENTED, details: /DropRowRange/});
+  await table.deleteRows('a');
+  await assert.rejects(table.generateConsistencyToken(), {code: UNIMPLEMENTED, details: /GenerateConsistencyToken/});
 }
 
 async function rows(table) {

@@ -98,6 +98,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     calls.addUnary(BigtableTableAdminGrpc.getGetTableMethod(), admin::get);
     calls.addUnary(BigtableTableAdminGrpc.getListTablesMethod(), admin::list);
     calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), admin::delete);
+    calls.addUnary(BigtableTableAdminGrpc.getDropRowRangeMethod(), admin::dropRowRange);
     calls.addUnary(BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), admin::modifyFamilies);
   }
 

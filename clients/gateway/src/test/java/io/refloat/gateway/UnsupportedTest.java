@@ -35,6 +35,7 @@ class UnsupportedTest extends BigtableTestCase {
           "GetTable",
           "ListTables",
           "DeleteTable",
+          "DropRowRange",
           "ModifyColumnFamilies");
 
   private static final List<MethodDescriptor<?, ?>> METHODS =

@@ -66,7 +66,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   }
 
   final List<StandIn> servers = new ArrayList<>();
-  List<RowKey> rowsOfSnapshot = List.of();
+  List<World.Edit> writtenBefore = List.of();
   private final InstantWorld outside = new InstantWorld();
   private final SharedStorage storage = new WorldStorage(outside.world, new MemoryStorage(outside));
   private final Refusable operation;
@@ -95,14 +95,6 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   /** Has the snapshot "s" taken of "t", with some writes. The trial makes more. */
   ClusterScenario withSnapshot() {
     preliminaries = List.of(new CreateSnapshot("t", "s"));
-    outside.world.stalling =
-        command -> {
-          if (command.hasFlush() && outside.world.acknowledgedWrites() == 0) {
-            write();
-            rowsOfSnapshot = outside.world.acknowledgedRows();
-          }
-          return false;
-        };
     return this;
   }
 
@@ -167,7 +159,8 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   @Override
   public Procedure<ClusterState, ClusterChange, Effect> procedure(ClusterState state) {
     checkRolledBack(state);
-    write();
+    IntStream.range(0, 4).forEach(_ -> servers.forEach(StandIn::write));
+    writtenBefore = outside.world.acknowledgedEdits();
     onTrial = true;
     requireNonNull(engine).post(this::killTheDoomed);
     return operation;
@@ -212,10 +205,6 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
                 assertThat(layout).containsEntry(start, server);
               }
             });
-  }
-
-  private void write() {
-    IntStream.range(0, 4).forEach(_ -> servers.forEach(StandIn::write));
   }
 
   private void checkSound(ClusterState state) {

@@ -18,15 +18,16 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.world.World.Edit;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +37,11 @@ import org.junit.jupiter.params.provider.EnumSource;
  * checks that storage has just the files which the state names.
  */
 class SnapshotCrashTest {
+  /** Stand-ins write to every shard that they open or flush, a clone's too. */
+  private static boolean isOfFirstTable(Edit edit) {
+    return edit.table() == 1;
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CANCEL", "S1_DIES"})
   void aSnapshotHasEveryAcknowledgedWriteInFiles(Trouble trouble) {
@@ -44,7 +50,9 @@ class SnapshotCrashTest {
         trouble,
         _ -> {},
         (scenario, state) -> {
-          assertThat(rowsOf(scenario, state.snapshots().all())).isEqualTo(acknowledged(scenario));
+          assertThat(editsOf(scenario, state.snapshots().all()))
+              .containsAll(scenario.writtenBefore)
+              .doesNotHaveDuplicates();
           assertThat(state.snapshots().all()).allMatch(Snapshot::isFlushed);
         });
   }
@@ -67,9 +75,10 @@ class SnapshotCrashTest {
         SnapshotCrashTest::goingBack,
         (scenario, state) -> {
           assertThat(layout(state, "u")).containsOnlyKeys("", "g", "p");
-          assertThat(rowsOf(scenario, state, "u"))
+          assertThat(editsOf(scenario, state, "u"))
               .isNotEmpty()
-              .containsExactlyInAnyOrderElementsOf(scenario.rowsOfSnapshot);
+              .containsExactlyInAnyOrderElementsOf(
+                  editsOf(scenario, state.snapshots().named("s").stream().toList()));
         });
   }
 
@@ -81,10 +90,11 @@ class SnapshotCrashTest {
         trouble,
         SnapshotCrashTest::goingBack,
         (scenario, state) -> {
-          assertThat(rowsOf(scenario, state, "t"))
-              .containsExactlyInAnyOrderElementsOf(scenario.rowsOfSnapshot);
-          assertThat(rowsOf(scenario, state.snapshots().forUndo()))
-              .isEqualTo(acknowledged(scenario));
+          assertThat(editsOf(scenario, state, "t"))
+              .containsExactlyInAnyOrderElementsOf(
+                  editsOf(scenario, state.snapshots().named("s").stream().toList()));
+          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+              .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
         });
   }
 
@@ -97,8 +107,8 @@ class SnapshotCrashTest {
         _ -> {},
         (scenario, state) -> {
           assertThat(state.tables()).isEmpty();
-          assertThat(rowsOf(scenario, state.snapshots().forUndo()))
-              .isEqualTo(acknowledged(scenario));
+          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+              .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
         });
   }
 
@@ -112,8 +122,9 @@ class SnapshotCrashTest {
         (scenario, state) -> {
           assertThat(state.tableNamed("t").orElseThrow().schema().families()).isEmpty();
           assertThat(state.snapshots().all()).allMatch(it -> it.head().schema().hasFamily("f"));
-          assertThat(rowsOf(scenario, state.snapshots().forUndo()))
-              .isEqualTo(acknowledged(scenario));
+          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+              .containsAll(scenario.writtenBefore)
+              .doesNotHaveDuplicates();
         });
   }
 
@@ -126,12 +137,13 @@ class SnapshotCrashTest {
         trouble,
         scenario -> scenario.world().mayBeDeleted = doomed,
         (scenario, state) -> {
-          Map<Boolean, List<RowKey>> rows =
-              acknowledged(scenario).stream().collect(Collectors.partitioningBy(doomed));
-          assertThat(rowsOf(scenario, state, "t")).isNotEmpty().isEqualTo(rows.get(false));
-          assertThat(rowsOf(scenario, state.snapshots().forUndo()))
-              .isNotEmpty()
-              .isEqualTo(rows.get(true));
+          List<Edit> kept = editsOf(scenario, state.snapshots().forUndo());
+          List<Edit> left = editsOf(scenario, state, "t");
+          assertThat(kept).isNotEmpty().allMatch(edit -> doomed.test(edit.row()));
+          assertThat(left)
+              .noneMatch(it -> doomed.test(it.row()) && scenario.writtenBefore.contains(it));
+          assertThat(Stream.of(kept, left, inMemory(scenario, state)).flatMap(List::stream))
+              .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
         });
   }
 
@@ -143,23 +155,33 @@ class SnapshotCrashTest {
     scenario.world().mayBeDeleted = _ -> true;
   }
 
-  private static List<RowKey> acknowledged(ClusterScenario scenario) {
-    return scenario.world().acknowledgedRows().stream().sorted().toList();
-  }
-
-  private static List<RowKey> rowsOf(ClusterScenario scenario, Collection<Snapshot> snapshots) {
-    return snapshots.stream()
-        .flatMap(it -> it.parts().stream())
-        .flatMap(it -> scenario.world().rowsIn(it.contents()))
-        .sorted()
+  private static List<Edit> inMemory(ClusterScenario scenario, ClusterState state) {
+    var flushed = new HashMap<Long, Long>();
+    state.shards().forEach(it -> flushed.put(it.epoch().value(), it.assignment().flushedThrough()));
+    return acknowledged(scenario).stream()
+        .filter(it -> it.counter() > flushed.getOrDefault(it.epoch(), Long.MAX_VALUE))
         .toList();
   }
 
-  private static List<RowKey> rowsOf(ClusterScenario scenario, ClusterState state, String table) {
+  private static List<Edit> acknowledged(ClusterScenario scenario) {
+    return scenario.world().acknowledgedEdits().stream()
+        .filter(SnapshotCrashTest::isOfFirstTable)
+        .toList();
+  }
+
+  private static List<Edit> editsOf(ClusterScenario scenario, Collection<Snapshot> snapshots) {
+    return snapshots.stream()
+        .flatMap(it -> it.parts().stream())
+        .flatMap(it -> scenario.world().editsIn(it.contents()))
+        .filter(SnapshotCrashTest::isOfFirstTable)
+        .toList();
+  }
+
+  private static List<Edit> editsOf(ClusterScenario scenario, ClusterState state, String table) {
     return state
         .shardsIn(state.tableNamed(table).orElseThrow(), RowKeyRange.ALL)
-        .flatMap(it -> scenario.world().rowsIn(it.contents()))
-        .sorted()
+        .flatMap(it -> scenario.world().editsIn(it.contents()))
+        .filter(SnapshotCrashTest::isOfFirstTable)
         .toList();
   }
 

@@ -9,6 +9,8 @@ import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetUpgradeStatusRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListSnapshotsReply;
+import io.refloat.protocol.admin.ListSnapshotsRequest;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.Operation;
@@ -67,6 +69,11 @@ final class ClusterReader {
 
   ListTablesReply tables() {
     return call(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
+  }
+
+  ListSnapshotsReply snapshots(String from) {
+    var request = ListSnapshotsRequest.newBuilder().setFromName(from).setLimit(OperationIndex.PAGE);
+    return call(AdminGrpc.getListSnapshotsMethod(), request.build());
   }
 
   /** The coordinator waits for silent nodes, so this call must last longer than the others. */

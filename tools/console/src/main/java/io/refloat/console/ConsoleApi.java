@@ -62,6 +62,10 @@ final class ConsoleApi {
             new Endpoint(AdminGrpc.getGetUpgradeStatusMethod(), (_, _) -> cluster.versions()),
             "/api/tables",
             new Endpoint(AdminGrpc.getListTablesMethod(), (_, _) -> cluster.tables()),
+            "/api/snapshots",
+            new Endpoint(
+                AdminGrpc.getListSnapshotsMethod(),
+                (uri, _) -> cluster.snapshots(parameter(uri, "from"))),
             "/api/shards",
             new Endpoint(InspectionGrpc.getFindShardsMethod(), this::shards),
             "/api/operations",

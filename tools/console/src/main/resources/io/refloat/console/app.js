@@ -9,6 +9,7 @@ import {describeCluster} from './model.js';
 import {confirmCancel, operationPage, operationsPage} from './operations.js';
 import {overviewPage} from './overview.js';
 import {recoveriesPage} from './recoveries.js';
+import {snapshotsPage} from './snapshots.js';
 import {verdict as verdictOn} from './summary.js';
 import {shardsPage, tablesPage} from './tables.js';
 import {versionsPage} from './versions.js';
@@ -16,7 +17,7 @@ import {badge, empty, href, mark, sentence} from './widgets.js';
 
 const STALE_MILLIS = 3000;
 const TYPING_MILLIS = 200;
-const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards', 'Versions'];
+const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards', 'Snapshots', 'Versions'];
 const PAGES = new Map(
   Object.entries({
     overview: overviewPage,
@@ -26,6 +27,7 @@ const PAGES = new Map(
     operation: operationPage,
     tables: tablesPage,
     shards: shardsPage,
+    snapshots: snapshotsPage,
   }),
 );
 

@@ -46,6 +46,7 @@ public final class AccessPolicy {
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ListTables", MONITOR),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateTable", ADMIN),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteTable", ADMIN),
+          entry("google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange", ADMIN),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies", ADMIN),
           entry("refloat.relay.Relay/Ping", MONITOR),
           entry("refloat.relay.Relay/Tunnel", MONITOR),

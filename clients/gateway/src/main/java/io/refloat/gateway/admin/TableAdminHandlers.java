@@ -6,6 +6,7 @@ import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.admin.v2.GetTableRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
@@ -109,6 +110,20 @@ public final class TableAdminHandlers {
 
   public Empty delete(DeleteTableRequest request, GatewayCall call) {
     run(OperationRequest.dropTable(names.table(request.getName())), call);
+    return Empty.getDefaultInstance();
+  }
+
+  public Empty dropRowRange(DropRowRangeRequest request, GatewayCall call) {
+    String table = names.table(request.getName());
+    if (request.getDeleteAllDataFromTable()) {
+      run(OperationRequest.truncateTable(table), call);
+    } else if (request.hasDeleteAllDataFromTable()) {
+      lookUp(table, call); // Bigtable defines false as doing nothing
+    } else if (request.getRowKeyPrefix().isEmpty()) {
+      throw invalid("give a row_key_prefix that is not empty, or delete_all_data_from_table");
+    } else {
+      run(OperationRequest.deletePrefix(table, request.getRowKeyPrefix()), call);
+    }
     return Empty.getDefaultInstance();
   }
 

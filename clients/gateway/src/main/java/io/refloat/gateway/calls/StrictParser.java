@@ -69,6 +69,7 @@ final class StrictParser {
       GetTableRequest name view
       ListTablesRequest parent view page_size page_token
       DeleteTableRequest name
+      DropRowRangeRequest name row_key_prefix delete_all_data_from_table
       ModifyColumnFamiliesRequest name modifications ignore_warnings
       Modification id create update drop update_mask
       FieldMask paths

@@ -167,6 +167,6 @@ final class HostedShard {
         .flatMap(
             file ->
                 world.read(file.getPath()).stream()
-                    .filter(edit -> edit.isIn(table, StateWire.range(file.getRange()))));
+                    .filter(edit -> edit.isIn(origin(), StateWire.range(file.getRange()))));
   }
 }

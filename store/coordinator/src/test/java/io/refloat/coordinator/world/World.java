@@ -41,7 +41,7 @@ public final class World {
   public Predicate<RowKey> mayBeDeleted = _ -> false;
 
   /** One acknowledged write. */
-  record Edit(long table, RowKey row, long epoch, long counter) {
+  public record Edit(long table, RowKey row, long epoch, long counter) {
     boolean isIn(long otherTable, RowKeyRange range) {
       return table == otherTable
           && row.compareTo(range.start()) >= 0
@@ -89,19 +89,18 @@ public final class World {
     stored.put(StorageLayout.serverLog(incarnation), Collections.nCopies(entries, filler));
   }
 
-  /** The row of each acknowledged write. */
-  public List<RowKey> acknowledgedRows() {
-    return acknowledged.stream().map(Edit::row).toList();
+  public List<Edit> acknowledgedEdits() {
+    return List.copyOf(acknowledged);
   }
 
-  /** The row of each edit that the references lead to. */
-  public Stream<RowKey> rowsIn(ShardContents contents) {
+  /** The edits that the references lead to. */
+  public Stream<Edit> editsIn(ShardContents contents) {
     Stream<Edit> filed =
         contents.files().stream()
             .filter(file -> !file.cleared())
             .flatMap(
                 file -> read(file.path()).stream().filter(it -> it.isIn(it.table(), file.range())));
-    return Stream.concat(filed, contents.bequests().stream().flatMap(this::editsOf)).map(Edit::row);
+    return Stream.concat(filed, contents.bequests().stream().flatMap(this::editsOf));
   }
 
   private Stream<Edit> editsOf(UnflushedWalRef log) {

@@ -24,7 +24,12 @@ public enum Extra {
   /** Amid the storms: tokens that are used again, for the same request and for another. */
   TOKENS,
   /** Amid the storms: scans whose reader is interrupted, and goes on. */
-  SCANS;
+  SCANS,
+  /**
+   * Amid the storms: snapshots, clones, restores, drops, truncates and range deletes of busy
+   * tables.
+   */
+  SNAPSHOTS;
 
   /** As it is written on a command line. */
   @Override

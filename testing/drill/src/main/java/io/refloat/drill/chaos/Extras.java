@@ -9,6 +9,7 @@ import io.refloat.drill.sideload.LargeValues;
 import io.refloat.drill.sideload.QueuedAlterations;
 import io.refloat.drill.sideload.ReusedTokens;
 import io.refloat.drill.sideload.SideLoad;
+import io.refloat.drill.sideload.SnapshotTrial;
 import io.refloat.drill.stage.Stage;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
@@ -76,6 +77,7 @@ final class Extras implements AutoCloseable {
         case CONDITIONS -> turns.add(new Turn(extra, () -> flood(extra, LargeConditions::start)));
         case ALTERATIONS -> QueuedAlterations.start(lasting(extra), stage.cluster().folder());
         case TOKENS -> ReusedTokens.start(lasting(extra));
+        case SNAPSHOTS -> SnapshotTrial.start(lasting(extra));
         case SCANS -> InterruptedScans.start(lasting(extra));
       }
     }

@@ -17,6 +17,8 @@ public enum Promise {
   ONE_WRITER,
   BACK_IN_TIME,
   WHOLE_OPERATIONS,
+  /** A snapshot has every write that it should, and never changes. */
+  WHOLE_SNAPSHOT,
   /** A valid request may time out or be pushed back, but is never called wrong. */
   VALID_REQUEST,
   /** No promise of the store's: the check could not decide, which is never a pass. */

@@ -67,6 +67,7 @@ final class EveryPort {
           "google.bigtable.admin.v2.BigtableTableAdmin/ListTables",
           "google.bigtable.admin.v2.BigtableTableAdmin/CreateTable",
           "google.bigtable.admin.v2.BigtableTableAdmin/DeleteTable",
+          "google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange",
           "google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies");
 
   /** None is a name that would be looked up, or an address beyond loopback. */

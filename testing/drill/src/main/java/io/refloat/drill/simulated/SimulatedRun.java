@@ -311,8 +311,7 @@ public final class SimulatedRun {
     return live == knobs.servers() && status.getOfflineShards() == 0;
   }
 
-  private void awaitStatus(String what, Predicate<ClusterStatus> wanted)
-      throws InterruptedException {
+  void awaitStatus(String what, Predicate<ClusterStatus> wanted) throws InterruptedException {
     Object last = "nothing";
     for (long start = driver.nanos(); driver.since(start).compareTo(PROGRESS_WITHIN) < 0; ) {
       try {

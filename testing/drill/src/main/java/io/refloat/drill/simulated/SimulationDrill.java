@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import io.refloat.drill.Drill;
+import io.refloat.drill.Drill.Findings;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.simulated.SimulatedRun.Tally;
 import java.util.Map;
@@ -15,7 +16,9 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
     /** A {@link WideRun}. */
     WIDE,
     /** An {@link AnyClocksRun}. */
-    EXPIRY
+    EXPIRY,
+    /** A {@link SnapshotRun}. */
+    SNAPSHOTS
   }
 
   /**
@@ -60,6 +63,10 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
         if (parts.contains(Part.EXPIRY)) {
           doing = "expiry under any clocks";
           AnyClocksRun.of(run.seed() + done);
+        }
+        if (parts.contains(Part.SNAPSHOTS)) {
+          doing = "the simulation of snapshots";
+          SnapshotRun.of(run.seed() + done);
         }
       } catch (AssertionError broken) {
         run.violations().add(doing + " failed", broken);

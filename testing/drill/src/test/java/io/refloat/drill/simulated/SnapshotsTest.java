@@ -122,6 +122,7 @@ class SnapshotsTest extends SnapshotTestCase {
           it.assertRefused(restoreSnapshot("s"), Code.INVALID, "has lost files");
           it.run(cloneTable("s", "u").acceptingDamage());
           assertThat(it.rows("u")).isIn(ROWS.subList(0, 3), ROWS.subList(3, 5));
+          it.cluster().await("no shard needs the file", () -> it.admin().check().getFound() == 0);
         });
   }
 

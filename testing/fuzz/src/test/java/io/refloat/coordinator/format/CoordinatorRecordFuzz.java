@@ -2,9 +2,15 @@ package io.refloat.coordinator.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.refloat.fuzz.FuzzTarget;
+import io.refloat.fuzz.Samples;
 import io.refloat.procedure.Codec;
+import io.refloat.protocol.snapshot.StoredRowsCleared;
+import io.refloat.protocol.snapshot.StoredSnapshotChange;
+import io.refloat.protocol.snapshot.StoredSnapshotOperation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +44,21 @@ public final class CoordinatorRecordFuzz implements FuzzTarget {
   /** A record is a tag and then numbers, among which a 1 is nearly always valid. */
   @Override
   public List<byte[]> seeds() {
-    return IntStream.range(0, TAGS).mapToObj(CoordinatorRecordFuzz::ones).toList();
+    var seeds =
+        new ArrayList<>(IntStream.range(0, TAGS).mapToObj(CoordinatorRecordFuzz::ones).toList());
+    seeds.addAll(tagged(170, StoredSnapshotChange.getDefaultInstance()));
+    seeds.addAll(tagged(172, StoredRowsCleared.getDefaultInstance()));
+    for (int tag = SnapshotOperationCodec.CREATE; tag <= SnapshotOperationCodec.REPLACE; tag++) {
+      seeds.addAll(tagged(tag, StoredSnapshotOperation.getDefaultInstance()));
+    }
+    return seeds;
+  }
+
+  /** Newer records are a tag and then one message. */
+  private static List<byte[]> tagged(int tag, Message message) {
+    return Samples.of(message).stream()
+        .map(bytes -> StateEncoder.toBytes(out -> out.number(tag).bytes(bytes)))
+        .toList();
   }
 
   public static byte[] ones(int tag) {

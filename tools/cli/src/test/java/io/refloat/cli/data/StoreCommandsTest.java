@@ -463,6 +463,39 @@ class StoreCommandsTest {
     assertThat(shards("strict")).isEqualTo(before);
   }
 
+  @Test
+  void eachDeletionSaysHowToUndoItAndThatWorks() {
+    succeed("table create regret --family a,age=1h --shards 2");
+    succeed("put regret row a:q kept");
+    succeed("snapshot create regret early");
+    assertThat(succeed("snapshot list --json").out()).contains("\"early\"", "\"regret\"");
+    succeed("put regret late a:q kept");
+    String all = succeed("scan regret --tsv").out();
+    fail("table delete-range regret --yes", "--prefix");
+    fail("table delete-range regret --start= --yes", "--start is empty");
+
+    for (String deletion :
+        List.of(
+            "drop regret",
+            "truncate regret",
+            "delete-range regret --prefix r",
+            "delete-range regret --end m",
+            "alter regret --drop-family a",
+            "restore early")) {
+      fail("table " + deletion, "--yes");
+      String advice = succeed("table " + deletion + " --yes").err().strip();
+      assertThat(refloat("scan regret --tsv").out()).isNotEqualTo(all);
+      succeed(advice.substring("To undo this within a day: refloat ".length()));
+      assertThat(succeed("scan regret --tsv").out()).as(deletion).isEqualTo(all);
+    }
+
+    succeed("table clone early regret-copy --max-age 0");
+    succeed("snapshot delete early --yes");
+    assertThat(succeed("scan regret-copy --tsv").out()).isEqualTo("row\ta:q\tkept\n");
+    succeed("table drop regret-copy --yes --purge");
+    fail("table undrop regret-copy", "no dropped table");
+  }
+
   /** Hazard 8: a table or family is created again under its old name. */
   @Test
   void whatWasDroppedDoesNotComeBackWithItsName() {

@@ -90,7 +90,11 @@ final class SteadyUse {
 
   /** What operators do each day. */
   void operate(Admin admin, RandomGenerator random) {
-    admin.run(OperationRequest.dropTable(DAILY));
+    long drop = admin.run(OperationRequest.dropTable(DAILY)).getId();
+    if (admin.undoOf(drop).isEmpty() || admin.snapshots().size() > 2) {
+      throw new AssertionError(
+          "drops should be kept for a day, but these are: " + admin.snapshots());
+    }
     create(admin, DAILY, Family.named(FAMILY), 2);
     String key = stateKey(random.nextInt(STATE_ROWS));
     admin.run(OperationRequest.splitShard(STATE, ByteString.copyFromUtf8(key + "+")));

@@ -1,0 +1,57 @@
+# Snapshots, undo and range deletes
+
+## The problem
+
+Refloat survived a rack but not a person. A dropped table's files were gone within 3 s, and the only backup was text. Emptying a table meant dropping it, or deleting row by row.
+Files are immutable, references to them carry key ranges, and the coordinator counts those references. So most of the cure was there.
+
+## What a snapshot is
+
+| option | for | against |
+|---|---|---|
+| A hidden table whose shards never open | No new stored form | Placement, the balancer, metrics, admission and every walk over all shards would have to pass over it, now and in every later change. A takeover would look at each of its shards |
+| A manifest on shared storage, as in HBase | No memory in the coordinator | The counts of references would be in two places, and collecting garbage would need to read every manifest |
+| **A value of its own in the coordinator's state** | Nothing that serves or recovers knows of it. It changes in the same record as the counts | Memory and restart time, so there is a cap |
+
+Only the last was built. A record says just "extend the snapshot to this key", and the references are taken from the state as it is applied. So the log does not grow with the number of files.
+The walk is the one that `table flush` had (`ShardWalk`), with 32 shards a server in place of 2.
+
+One procedure, `ReplaceRows`, is the truncate, the range delete and the restore: flush, close, exchange references, open. `table undrop` is a clone.
+
+## The hazards
+
+1. **Cells carry epochs.** Within a cluster the counter is already above them. An imported snapshot raises it in the record that adds its files.
+2. **The dedup table, the horizons and the highest timestamp lie in the newest file.** Cutting a file out of a shard would take those along, and a retry would bring a deleted row back. See below.
+3. **The sweep goes by names.** `ClusterImage.contents` now gives those of shards and of snapshots, to the sweep and the invariants alike.
+4. **A closed shard may have edits in a dead log.** An operator's snapshot waits for a flush. A drop cannot: it is the way to be rid of a shard that kills every server which opens it.
+   So a snapshot for undo keeps the reference to the log, which was counted like a file's anyway, and its clone replays it as an heir would.
+5. **There is no order across shards.** The promise says so. Drops, truncates and restores close their shards, so what they keep is exact.
+6. **Cells go on expiring.** A snapshot records the cluster's time, and `--max-age` ends the old limit as of then, by the mechanism of [raised limits](raising-limits.md). The recorded time is a little early, which is safe, since whatever a read has hidden lies under a [horizon](horizons.md).
+7. **Size and loss.** There is a cap, and a snapshot whose file is given up is marked as damaged.
+
+## Keeping the history of deleted rows
+
+| option | why not |
+|---|---|
+| A range tombstone | Every read and compaction would pay for it, and space would come back only by rewriting |
+| Keep a reference with an empty range | A split drops it, and nothing would ever free the file |
+| The owner writes a file with no cells as it closes, or the next as it opens | A close is before the commit, and an open that must write would keep the table offline on full disks |
+| **Mark the reference as *cleared*** | Chosen. The next owner reads only its history, and treats it like a dead log: a flush follows within seconds, and lets it go. Splits, merges and counts needed no new case |
+
+The history of edits in a dead log cannot be kept that way. A range delete therefore rolls back if a server dies between its flush and its close, as a merge does.
+
+## Undo
+
+- The first plan took a snapshot of the whole table before a range delete. That would flush 240,000 shards to delete from one, and its restore would undo the writes to all the others. So a snapshot has a range.
+- An alter does not close its shards, so its snapshot may lack writes that came while it ran. Closing them would have made every lowered limit an outage of the table.
+- The day goes by the procedure engine's clock, which no wall clock can hasten.
+- Waiting until storage is full would be too late, since writes are refused from then on. Snapshots for undo go from the earlier point at which servers shorten their logs, a quarter of their bytes each second.
+  Each deletion is an ordinary operation, so it respects a running clone's lock, and shows in the list with its reason.
+- A drop closes 32 shards a server at a time. All at once, a server with gigabytes to flush could be evicted for being slow to close.
+
+## How it is checked
+
+`SnapshotCrashTest` crashes each procedure at every record, with a cancel or a server's death after each. `SnapshotsTest`, `UndoTest` and `RangeDeleteTest` use real servers in virtual time.
+
+`SnapshotTrial` keeps incrementing rows while one operation runs beside a split or merge. Every increment must then count exactly once, in the table or in the snapshot. That one sum catches a lost write, a row that was not deleted, and a retry that was applied again.
+It runs in each seed of the simulation (`--only snapshots`) and in `drill chaos --extras snapshots`. The simulation's watchdog checks all the while that no named file is missing, and at the end that none is left over.

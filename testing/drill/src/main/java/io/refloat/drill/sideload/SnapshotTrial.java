@@ -1,0 +1,262 @@
+package io.refloat.drill.sideload;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
+import io.refloat.client.RowChange;
+import io.refloat.drill.history.Promise;
+import io.refloat.drill.load.Load;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.UndoNames;
+import io.refloat.protocol.admin.Operation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One snapshot, or one operation that can be undone, on a table of its own that is being written to
+ * and split or merged. Afterwards each write must be in the table or in the snapshot, as promised.
+ * It sees every operation through, whatever the faults, so that it knows what to expect.
+ */
+public final class SnapshotTrial {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int SHARDS = 3;
+  private static final long[] NONE = new long[CountedRows.KEYS.size()];
+
+  private final Environment environment;
+  private final RefloatClient client;
+  private final String table;
+  private final RandomGenerator random;
+  private final Consumer<String> broke;
+  private final CountedRows rows;
+  private int tokens;
+
+  /** Its tables and snapshots have names that begin with {@code table}. */
+  public SnapshotTrial(
+      Environment environment,
+      RefloatClient client,
+      String table,
+      RandomGenerator random,
+      Consumer<String> broke) {
+    this.environment = environment;
+    this.client = client;
+    this.table = table;
+    this.random = random;
+    this.broke = broke;
+    rows = new CountedRows(environment, client.table(table));
+  }
+
+  /** Runs one trial after another. */
+  public static void start(SideLoad load) {
+    RefloatClient client = load.connect();
+    Consumer<String> broke = how -> load.broke(Promise.WHOLE_SNAPSHOT, how);
+    load.repeat(
+        1,
+        PAUSE,
+        random -> {
+          new SnapshotTrial(Environment.system(), client, load.newTableName(), random, broke).run();
+          load.noteChecked();
+        });
+  }
+
+  public void run() throws InterruptedException {
+    insistOn(SideLoad.creation(table, SHARDS));
+    rows.start();
+    try {
+      environment.sleep(PAUSE);
+      switch (random.nextInt(6)) {
+        case 0 -> cloneSnapshot();
+        case 1 -> restoreSnapshot();
+        case 2 -> dropFamily();
+        case 3 -> replace(OperationRequest.dropTable(table), _ -> true, NONE);
+        case 4 -> replace(OperationRequest.truncateTable(table), _ -> true, NONE);
+        default ->
+            deleteRange(
+                Integer.toHexString(random.nextInt(8)), Integer.toHexString(random.nextInt(8, 16)));
+      }
+    } finally {
+      rows.stop();
+    }
+    if (exists()) {
+      insistOn(OperationRequest.dropTable(table).purging());
+    }
+  }
+
+  /** The clone must outlive its snapshot and its table's files, and take changes of its own. */
+  private void cloneSnapshot() throws InterruptedException {
+    long[] taken = takeSnapshot();
+    String clone = table + "-own";
+    insistOn(OperationRequest.compactTable(table));
+    insistOn(OperationRequest.cloneTable(table, clone));
+    insistOn(OperationRequest.deleteSnapshot(table));
+    retrying(
+        () -> client.table(clone).write(RowChange.of(CountedRows.KEYS.getFirst()).deleteRow()));
+    taken[0] = 0;
+    insistOn(OperationRequest.compactTable(clone));
+    expect("a second clone", read(clone), taken, taken);
+    insistOn(OperationRequest.dropTable(clone).purging());
+  }
+
+  private void restoreSnapshot() throws InterruptedException {
+    replace(OperationRequest.restoreSnapshot(table), _ -> true, takeSnapshot());
+    insistOn(OperationRequest.deleteSnapshot(table));
+  }
+
+  private long[] takeSnapshot() throws InterruptedException {
+    reshape();
+    long[] before = rows.acknowledged();
+    insistOn(OperationRequest.createSnapshot(table, table));
+    long[] after = rows.tried();
+    long[] taken = readSnapshot(table);
+    expect("the snapshot", taken, before, after);
+    return taken;
+  }
+
+  private void dropFamily() throws InterruptedException {
+    long[] before = rows.acknowledged();
+    long id = insistOn(OperationRequest.alterTable(table, List.of(), List.of(SideLoad.FAMILY)));
+    rows.stop();
+    readUndo(id).ifPresent(kept -> expect("the alter's snapshot", kept, before, rows.tried()));
+  }
+
+  private void deleteRange(String start, String end) throws InterruptedException {
+    replace(
+        OperationRequest.deleteRange(
+            table, ByteString.copyFromUtf8(start), ByteString.copyFromUtf8(end)),
+        key -> key.compareTo(start) >= 0 && key.compareTo(end) < 0,
+        NONE);
+  }
+
+  /**
+   * Each write counts exactly once: in what is kept for undo, or on top of the {@code replacement}.
+   */
+  private void replace(OperationRequest request, Predicate<String> isReplaced, long[] replacement)
+      throws InterruptedException {
+    reshape();
+    long[] before = rows.acknowledged();
+    boolean hasty = random.nextInt(4) == 0;
+    Operation ended =
+        attempt(hasty ? request.withDeadline(Duration.ofMillis(random.nextInt(1, 100))) : request);
+    environment.sleep(PAUSE);
+    rows.stop();
+    String what = ended.getDescription();
+    if (ended.getState() == Operation.State.ROLLED_BACK) {
+      expect(
+          "the table after rolling back " + what, read(table), rows.acknowledged(), rows.tried());
+      return;
+    }
+    long[] left = ended.getKind().equals("drop_table") ? NONE : read(table);
+    long[] kept = readUndo(ended.getId()).orElse(null);
+    if (kept != null) {
+      expect(
+          "the snapshot of " + what,
+          kept,
+          only(isReplaced, before),
+          only(isReplaced, rows.tried()));
+      long[] both =
+          IntStream.range(0, kept.length)
+              .mapToLong(i -> kept[i] + left[i] - replacement[i])
+              .toArray();
+      expect("the table and snapshot of " + what, both, rows.acknowledged(), rows.tried());
+    }
+  }
+
+  private static long[] only(Predicate<String> chosen, long[] counts) {
+    return IntStream.range(0, counts.length)
+        .mapToLong(i -> chosen.test(CountedRows.KEYS.get(i)) ? counts[i] : 0)
+        .toArray();
+  }
+
+  /** Submits a split or merge, to go on beside what comes next. */
+  private void reshape() throws InterruptedException {
+    ByteString key = ByteString.copyFromUtf8(Integer.toString(random.nextInt(1, 10)));
+    submit(
+        random.nextBoolean()
+            ? OperationRequest.splitShard(table, key)
+            : OperationRequest.mergeShards(table, key));
+  }
+
+  /** Empty only if the cluster says that it has given the snapshot up for room on its disks. */
+  private Optional<long[]> readUndo(long operation) throws InterruptedException {
+    String name = UndoNames.of(operation);
+    try {
+      return Optional.of(readSnapshot(name));
+    } catch (RefloatException e) {
+      if (e.code() == RefloatException.Code.NOT_FOUND
+          && retrying(() -> client.admin().operationsAfter(operation, false)).stream()
+              .anyMatch(
+                  it -> it.getDescription().endsWith(name) && it.getSubmitter().contains("full"))) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private long[] readSnapshot(String name) throws InterruptedException {
+    String clone = table + "-" + tokens;
+    insistOn(OperationRequest.cloneTable(name, clone));
+    long[] counts = read(clone);
+    insistOn(OperationRequest.dropTable(clone).purging());
+    return counts;
+  }
+
+  private long[] read(String name) throws InterruptedException {
+    return retrying(() -> CountedRows.read(client.table(name)));
+  }
+
+  private boolean exists() throws InterruptedException {
+    return retrying(client.admin()::tables).stream().anyMatch(it -> it.name().equals(table));
+  }
+
+  private void expect(String what, long[] found, long[] least, long[] most) {
+    if (IntStream.range(0, found.length).anyMatch(i -> found[i] < least[i] || found[i] > most[i])) {
+      broke.accept(
+          "%s: %s counts %s, and should count from %s to %s"
+              .formatted(
+                  table,
+                  what,
+                  Arrays.toString(found),
+                  Arrays.toString(least),
+                  Arrays.toString(most)));
+    }
+  }
+
+  /** Tries again after each rollback, and returns the id of the operation that completed. */
+  private long insistOn(OperationRequest request) throws InterruptedException {
+    Operation ended;
+    do {
+      ended = attempt(request);
+    } while (ended.getState() != Operation.State.COMPLETED);
+    return ended.getId();
+  }
+
+  private Operation attempt(OperationRequest request) throws InterruptedException {
+    long id = submit(request);
+    return retrying(() -> client.admin().await(id));
+  }
+
+  private long submit(OperationRequest request) throws InterruptedException {
+    OperationRequest once = request.withToken(table + " " + ++tokens);
+    return retrying(() -> client.admin().submit(once));
+  }
+
+  private <T> T retrying(Supplier<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return call.get();
+      } catch (RefloatException e) {
+        if (!Load.isPassing(e)) {
+          throw e;
+        }
+        environment.sleep(PAUSE);
+      }
+    }
+  }
+}
