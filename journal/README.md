@@ -88,6 +88,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The server's write path: one log, one queue, no timer](server-write-path.md)
 - [Sorted files, compaction, and reading past the dead](shard-files.md)
 - [Giving the space of dead cells back](garbage.md)
+- [Blocks by columns](column-blocks.md)
 - [Replay and the memory table](shard-replay.md)
 - [Runs: a shard's half of splitting ahead](shard-runs.md)
 - [A shard's write path: nothing visible before it is durable, yet no waiting on a hot row](shard-write-path.md)

@@ -233,3 +233,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | The promise was either. `Admin.cancel` left the list, as the scripted coordinator has no such method. Not yet reviewed |
 | `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go. Not yet reviewed |
 | `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | The method is new. Not yet reviewed |
+| `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | [By columns](column-blocks.md) they take a twentieth. Not yet reviewed |

@@ -17,6 +17,7 @@ import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.rpc.DataService;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.file.BlockCodec;
 import io.refloat.storage.SharedStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class StorageServer implements AutoCloseable {
    */
   public static StorageServer start(
       ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
+    BlockCodec.load(); // not in the middle of a recovery
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget);

@@ -29,9 +29,11 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
 final class FileMaker {
@@ -78,6 +80,7 @@ final class FileMaker {
    */
   SortedFile compact(
       CompactionPlan plan,
+      UnaryOperator<StoredCell> folder,
       WriteHistorySnapshot checkpoint,
       BooleanSupplier cancelled,
       LongConsumer pace) {
@@ -92,7 +95,18 @@ final class FileMaker {
             ? MemoryMeter.limited(context.budget(), Use.COMPACTION)
             : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
       long bytes = read.stream().mapToLong(it -> it.ref().bytes()).sum();
-      return write(inputs, meter, context.layout(bytes), plan.reach(), checkpoint, cancelled, pace);
+      var paced = new PacedWrites(pace);
+      Consumer<SortedFileWriter> cells =
+          writer ->
+              sift(
+                  inputs,
+                  meter,
+                  plan.reach(),
+                  checkpoint.horizons(),
+                  writer,
+                  it -> folder.apply(paced.count(it)),
+                  cancelled);
+      return write(cells, context.layout(bytes), checkpoint, cancelled, paced);
     }
   }
 
@@ -103,18 +117,19 @@ final class FileMaker {
       WriteHistorySnapshot checkpoint,
       BooleanSupplier cancelled) {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
-      return write(inputs, meter, context.layout(0), reach, checkpoint, cancelled, UNPACED);
+      Consumer<SortedFileWriter> cells =
+          writer -> sift(inputs, meter, reach, checkpoint.horizons(), writer, cancelled);
+      return write(cells, context.layout(0), checkpoint, cancelled, UNPACED);
     }
   }
 
   private SortedFile write(
-      Inputs inputs,
-      MemoryMeter meter,
+      Consumer<SortedFileWriter> cells,
       FileLayout layout,
-      CompactionScope reach,
       WriteHistorySnapshot checkpoint,
       BooleanSupplier cancelled,
       LongConsumer pace) {
+
     check(cancelled);
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
@@ -125,7 +140,7 @@ final class FileMaker {
                 file.write(bytes);
               },
               layout);
-      sift(inputs, meter, reach, checkpoint.horizons(), writer, cancelled);
+      cells.accept(writer);
       var ref = new FileRef(path, writer.finish(checkpoint), range, file.commit());
       FileReader stored = context.storage().openFile(path, ref.locator());
       return SortedFile.writtenBy(writer, stored, context.cache(), ref);
@@ -146,6 +161,17 @@ final class FileMaker {
       Horizons horizons,
       SortedFileWriter writer,
       BooleanSupplier cancelled) {
+    sift(inputs, meter, reach, horizons, writer, UnaryOperator.identity(), cancelled);
+  }
+
+  private void sift(
+      Inputs inputs,
+      MemoryMeter meter,
+      CompactionScope reach,
+      Horizons horizons,
+      SortedFileWriter writer,
+      UnaryOperator<StoredCell> ofKept,
+      BooleanSupplier cancelled) {
     var filter = new CompactionFilter(host.schema(), host.agreed(), horizons, reach);
     long largestCell = 0;
     var cells =
@@ -160,7 +186,7 @@ final class FileMaker {
           meter.charge(WRITERS_COPIES * (held - largestCell));
           largestCell = held;
         }
-        writer.add(cell);
+        writer.add(ofKept.apply(cell));
       }
       if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {
         check(cancelled);
@@ -191,5 +217,31 @@ final class FileMaker {
       paths.add(path);
     }
     return paths;
+  }
+
+  /**
+   * A cell that is packed into two bytes takes as much processor time as any, so it is paced as a
+   * small plain one.
+   */
+  private static final class PacedWrites implements LongConsumer {
+    private static final int FEWEST_BYTES_PER_CELL = 16;
+
+    private final LongConsumer pace;
+    private long cells;
+
+    PacedWrites(LongConsumer pace) {
+      this.pace = pace;
+    }
+
+    StoredCell count(StoredCell cell) {
+      cells++;
+      return cell;
+    }
+
+    @Override
+    public void accept(long bytes) {
+      pace.accept(Math.max(bytes, FEWEST_BYTES_PER_CELL * cells));
+      cells = 0;
+    }
   }
 }

@@ -1,11 +1,13 @@
 package io.refloat.shard;
 
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.CompactionPolicy;
 import io.refloat.shard.compaction.CompactionScope;
 import io.refloat.shard.compaction.Garbage;
+import io.refloat.shard.compaction.SequenceFolder;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
@@ -17,6 +19,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,7 +211,9 @@ final class ShardMaintenance {
     Garbage garbage = files.garbage();
     writes.horizons().raiseToAgreedTime();
     // The inputs' checkpoints go with them, and the present one knows all that they did.
-    SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
+    WriteHistorySnapshot checkpoint = writes.checkpoint().awaitDurable();
+    SortedFile output =
+        files.compact(plan, folderFor(plan, checkpoint), checkpoint, cancelled, pace);
     policy.compacted(plan, output, garbage);
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
     List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
@@ -218,6 +223,15 @@ final class ShardMaintenance {
       awaitReadersAndReport();
     }
     return output;
+  }
+
+  /** After a merge, one half's unflushed edits may be earlier than the other half's files. */
+  private UnaryOperator<StoredCell> folderFor(
+      CompactionPlan plan, WriteHistorySnapshot checkpoint) {
+    ReadView sources = contents.current();
+    return sources.inherited().isEmpty()
+        ? SequenceFolder.of(plan.inputs(), sources.files(), checkpoint.horizons())
+        : UnaryOperator.identity();
   }
 
   private void awaitReadersAndReport() {

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
@@ -20,10 +21,15 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.fixture.Background;
 import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Column;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.Mutation;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -129,6 +135,51 @@ class CompactionTest {
     for (StoredCell cell = cells.current(); cell != null; cells.next(), cell = cells.current()) {
       assertThat(sieve.keeps(cell)).isTrue();
     }
+  }
+
+  @Test
+  void pointsOfCountersTakeUnderTwoBytesEach() throws InterruptedException {
+    var random = new Random(1);
+    var counts = new long[50];
+    for (int tick = 0; tick < 360; tick++) {
+      for (int series = 0; series < counts.length; series++) {
+        counts[series] += 5_000 + random.nextInt(1_000);
+        var point =
+            new Mutation.Put(
+                new Column(
+                    "g", ByteBuffer.allocate(Short.BYTES).putShort((short) (10 * tick)).array()),
+                ByteBuffer.allocate(Long.BYTES).putLong(counts[series]).array(),
+                OptionalLong.of(TestCluster.START_MICROS + tick * 10_000_000L));
+        long number = cluster.nextId();
+        shard.write(
+            new Change(
+                new ChangeId(1, number, cluster.wallMicros() / 1000, number),
+                bytes("series " + series),
+                null,
+                List.of(point)));
+      }
+    }
+    shard.flush();
+    shard.shard().compactAll(() -> false, _ -> {});
+
+    assertThat(shard.read("series 7")).hasSize(360);
+    assertThat(shard.crash().files().getFirst().bytes()).isLessThan(2 * 360L * counts.length);
+  }
+
+  @Test
+  void aCompactionAfterAMergeLiftsNoCellAboveADeleteThatIsStillInADeadLog()
+      throws InterruptedException {
+    flush("a", put("f:a", "deleted"));
+    ShardRecord parent = shard.close();
+    HostedShard left = cluster.open(parent.below(bytes("m")));
+    HostedShard right = cluster.open(parent.from(bytes("m")));
+    left.write("a", new Mutation.DeleteRow());
+    right.write("z", put("f:a", "later"));
+    HostedShard merged = cluster.open(left.crash().mergeWith(right.close()));
+
+    merged.shard().compactAll(() -> false, _ -> {});
+
+    assertThat(merged.read("a")).isEmpty();
   }
 
   @Test

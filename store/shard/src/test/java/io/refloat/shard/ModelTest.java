@@ -170,6 +170,7 @@ class ModelTest {
         case 6 -> alter();
         case 7, 8, 9, 10, 11 -> shard.shard().compact(() -> false);
         case 12 -> failToWrite(shard);
+        case 13 -> shard.shard().compactAll(() -> false, _ -> {});
         default -> shard.flush();
       }
     }

@@ -136,7 +136,8 @@ class RunsTest {
       assertThat(shard.seal().runs()).hasSizeLessThanOrEqualTo(13);
     }
 
-    assertThat(shard.shard().usage().memoryTableBytes()).isBetween(live / 10, live / 2);
+    long ofRuns = shard.seal().runs().stream().mapToLong(run -> run.outline().bytes()).sum();
+    assertThat(shard.shard().usage().memoryTableBytes()).isBetween(ofRuns, live / 2);
     assertThat(shard.read("row 7 3")).containsExactly("f:a=value");
   }
 }

@@ -13,6 +13,7 @@ class StoredFormatsTest {
   @CsvSource({
     "EDIT,               6, c7de1486",
     "BLOCK,              6, ca66ba06",
+    "COLUMN_BLOCK,       6, c99480a8",
     "SORTED_FILE,        6, 066fd1d9",
     "SUMMARIZED_FILE,    6, d7a7b5d9",
     "DEDUP_TABLE,        6, e8264628",

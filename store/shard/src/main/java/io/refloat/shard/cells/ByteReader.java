@@ -111,8 +111,18 @@ public final class ByteReader {
     return (int) value;
   }
 
+  /** Moves past what {@link ByteWriter#writeSized} wrote, and returns a reader of that. */
+  public ByteReader readSized() {
+    int from = skip(readVarInt());
+    return new ByteReader(bytes, from, position);
+  }
+
   public long readSigned() {
-    long zigzag = readVarLong();
+    return unzigzag(readVarLong());
+  }
+
+  /** Undoes {@link ByteWriter#zigzag}. */
+  public static long unzigzag(long zigzag) {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
@@ -126,6 +136,11 @@ public final class ByteReader {
       word = (word << Byte.SIZE) | (i < to ? bytes[i] & 0xff : 0);
     }
     return word;
+  }
+
+  /** Up to eight bytes as a number without a sign. */
+  public static long number(byte[] bytes, int from, int to) {
+    return from == to ? 0 : head(bytes, from, bytes.length) >>> ((from - to) * Byte.SIZE);
   }
 
   /** The CRC32C of {@code bytes[from, to)}. */

@@ -65,7 +65,12 @@ public final class ByteWriter {
 
   /** Writes a number that is near zero, on either side, in few bytes. */
   public void writeSigned(long value) {
-    writeVarLong((value << 1) ^ (value >> 63));
+    writeVarLong(zigzag(value));
+  }
+
+  /** Makes a number that is near zero, on either side, a small one without a sign. */
+  public static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
   }
 
   public void write(byte[] source, int from, int to) {

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A movable view of a put or a tombstone that lies in an array of bytes, which never change. It
- * also serves as a key to seek to.
+ * A movable view of a put or a tombstone that lies in arrays of bytes, which never change. It also
+ * serves as a key to seek to.
  *
  * <p>Cells sort by row, family id, qualifier, {@link CellType}, falling timestamp and falling
  * {@link Sequence}. A tombstone has no timestamp: it hides the cells in its scope that have an
@@ -33,6 +33,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private int rowTo;
   private CellType kind = CellType.DELETE_ROW;
   private int family = NO_FAMILY;
+  private byte[] qualifierArray = NOTHING;
   private int qualifierFrom;
   private int qualifierTo;
   private long timestamp = Long.MAX_VALUE;
@@ -40,6 +41,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private long counter = Long.MAX_VALUE;
   private int limitsVersion;
   private boolean picked;
+  private byte[] valueArray = NOTHING;
   private int valueFrom;
   private int valueTo;
 
@@ -57,13 +59,9 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** A key just before every cell of a column of this row. */
   public StoredCell beforeColumn(int family, byte[] qualifier) {
-    var joined = new ByteWriter(rowTo - rowFrom + qualifier.length);
-    joined.write(bytes, rowFrom, rowTo);
-    joined.write(qualifier, 0, qualifier.length);
-    ByteReader in = joined.reader();
-    var key = new StoredCell();
-    key.readRow(in, rowTo - rowFrom);
-    key.readColumn(CellType.DELETE_COLUMN, family, in, qualifier.length);
+    StoredCell key = beforeFamily(family);
+    key.readColumn(CellType.DELETE_COLUMN, family, new ByteReader(qualifier), qualifier.length);
+
     return key;
   }
 
@@ -142,18 +140,19 @@ public final class StoredCell implements Comparable<StoredCell> {
     rowTo = other.rowTo;
     kind = other.kind;
     family = other.family;
+    qualifierArray = other.qualifierArray;
     qualifierFrom = other.qualifierFrom;
     qualifierTo = other.qualifierTo;
     setVersion(other.timestamp, other.epoch, other.counter);
     limitsVersion = other.limitsVersion;
     picked = other.picked;
+    valueArray = other.valueArray;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
     chunks = other.chunks;
     chunkedBytes = other.chunkedBytes;
   }
 
-  /** Moves to a row key. The qualifier and the value must then be read from the same array. */
   public void readRow(ByteReader in, int length) {
     bytes = in.array();
     rowFrom = in.skip(length);
@@ -163,6 +162,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   public void readColumn(CellType kind, int family, ByteReader in, int qualifierLength) {
     this.kind = kind;
     this.family = family;
+    qualifierArray = in.array();
     qualifierFrom = in.skip(qualifierLength);
     qualifierTo = qualifierFrom + qualifierLength;
   }
@@ -175,11 +175,17 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** Takes what {@code tag} says in every format, and the limits version if there is one. */
   public void readLimitsVersion(int tag, ByteReader in) {
+    setLimitsVersion(tag, (tag & HAS_LIMITS_VERSION) == 0 ? 0 : in.readVarInt());
+  }
+
+  /** The same, where the limits version is not stored next. */
+  public void setLimitsVersion(int tag, int version) {
     picked = (tag & PICKED) != 0;
-    limitsVersion = (tag & HAS_LIMITS_VERSION) == 0 ? 0 : in.readVarInt();
+    limitsVersion = version;
   }
 
   public void readValue(ByteReader in, int length) {
+    valueArray = in.array();
     valueFrom = in.skip(length);
     valueTo = valueFrom + length;
     chunks = null;
@@ -225,7 +231,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     return new Sequence(epoch, counter);
   }
 
-  /** The array that this cell lies in. */
+  /** The array that its row key lies in. */
   public byte[] array() {
     return bytes;
   }
@@ -249,14 +255,18 @@ public final class StoredCell implements Comparable<StoredCell> {
     return Arrays.copyOfRange(bytes, rowFrom, rowTo);
   }
 
+  public ByteReader qualifier() {
+    return new ByteReader(qualifierArray, qualifierFrom, qualifierTo);
+  }
+
   public byte[] copyQualifier() {
-    return Arrays.copyOfRange(bytes, qualifierFrom, qualifierTo);
+    return Arrays.copyOfRange(qualifierArray, qualifierFrom, qualifierTo);
   }
 
   /** May have to fetch it. */
   public byte[] copyValue() {
     if (chunks == null) {
-      return Arrays.copyOfRange(bytes, valueFrom, valueTo);
+      return Arrays.copyOfRange(valueArray, valueFrom, valueTo);
     }
     var value = new ByteWriter(chunkedBytes);
     forEachPartOfValue(
@@ -279,7 +289,7 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** Of a cell that is chunked, this is only the places of the chunks. */
   public ByteReader value() {
-    return new ByteReader(bytes, valueFrom, valueTo);
+    return new ByteReader(valueArray, valueFrom, valueTo);
   }
 
   public int valueBytes() {
@@ -293,7 +303,7 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** Writes the qualifier's length and then its bytes. */
   public void writeQualifier(ByteWriter out) {
-    out.writeSized(bytes, qualifierFrom, qualifierTo);
+    out.writeSized(qualifierArray, qualifierFrom, qualifierTo);
   }
 
   public boolean isBeforeEndOf(KeyRange range) {
@@ -303,6 +313,15 @@ public final class StoredCell implements Comparable<StoredCell> {
   public boolean hasRowOf(StoredCell other) {
     return sharesRowWith(other)
         || Arrays.equals(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  /** Whether the two row keys are equally long, and differ at most in so many last bytes. */
+  public boolean hasRowLike(StoredCell other, int lastBytes) {
+    int head = Math.max(rowTo - rowFrom - lastBytes, 0);
+    return sharesRowWith(other)
+        || (rowTo - rowFrom == other.rowTo - other.rowFrom
+            && Arrays.equals(
+                bytes, rowFrom, rowFrom + head, other.bytes, other.rowFrom, other.rowFrom + head));
   }
 
   /** A block and an edit each hold a row's key once, so most comparisons end here. */
@@ -352,12 +371,12 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   private int compareQualifiers(StoredCell other) {
-    if (qualifierFrom == other.qualifierFrom
-        && qualifierTo == other.qualifierTo
-        && sharesArrayWith(other)) {
-      return 0;
-    }
     return Arrays.compareUnsigned(
-        bytes, qualifierFrom, qualifierTo, other.bytes, other.qualifierFrom, other.qualifierTo);
+        qualifierArray,
+        qualifierFrom,
+        qualifierTo,
+        other.qualifierArray,
+        other.qualifierFrom,
+        other.qualifierTo);
   }
 }

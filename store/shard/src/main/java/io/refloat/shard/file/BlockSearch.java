@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells what begins at any offset of a stretch of a damaged file, with no help from an index. A
- * block does not say how long it is as stored, but its LZ4 sequences can be followed to their end.
+ * block in LZ4 does not say how long it is as stored, but its sequences can be followed to their
+ * end.
  */
 final class BlockSearch {
   private static final int WINDOW_BYTES = 256 << 10;
@@ -73,10 +74,11 @@ final class BlockSearch {
     }
     int bytes = read(offset + Integer.BYTES, Integer.BYTES).getInt();
     position = offset + BlockCodec.HEADER_BYTES;
-    if (bytes < 0 || bytes > LARGEST_BLOCK_BYTES) {
+    if (bytes > LARGEST_BLOCK_BYTES) {
       return Nothing.OTHER_BYTES;
     }
-    boolean fits = followSequences(bytes);
+    boolean fits = bytes < 0 ? passFrame(bytes & ~BlockCodec.IS_ZSTD) : followSequences(bytes);
+
     if (!fits || position > remains.end()) {
       return position > remains.end() ? Nothing.CUT_SHORT : Nothing.OTHER_BYTES;
     }
@@ -86,6 +88,16 @@ final class BlockSearch {
     } catch (CorruptDataException | LZ4Exception _) {
       return Nothing.OTHER_BYTES;
     }
+  }
+
+  private boolean passFrame(int bytes) {
+    if (bytes == 0 || bytes > BlockCodec.MOST_ZSTD_BYTES) {
+      return false;
+    }
+    int frame = nextByte() << 24 | nextByte() << 16 | nextByte() << 8 | nextByte();
+    boolean fits = frame > 0 && frame <= 2 * BlockCodec.MOST_ZSTD_BYTES;
+    position += fits ? frame : 0;
+    return fits;
   }
 
   /** Whether they make exactly so many bytes. Each has some literals, and then a match. */

@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.ChunkedValues;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes through the cells of a file that lie in its reference's range. */
 final class FileCursor implements CellCursor {
-  private static final byte[] EMPTY_BLOCK = new BlockBuilder().finish();
+  private static final byte[] EMPTY_BLOCK = new RowBlockBuilder().finish();
 
   private final SortedFile file;
   private final Function<BlockHandle, byte[]> indexes;
@@ -23,9 +24,9 @@ final class FileCursor implements CellCursor {
   private @Nullable StoredCell end;
 
   /** From the root down, the entries that lead to {@link #cells}. */
-  private final List<BlockCursor> path = new ArrayList<>(3);
+  private final List<RowBlockCursor> path = new ArrayList<>(3);
 
-  private BlockCursor cells = new BlockCursor(EMPTY_BLOCK);
+  private BlockCursor cells = new RowBlockCursor(EMPTY_BLOCK);
 
   FileCursor(
       SortedFile file,
@@ -55,7 +56,7 @@ final class FileCursor implements CellCursor {
     if (path.isEmpty()) {
       StoredCell start = StoredCell.beforeRow(range.start());
       key = wanted.compareTo(start) < 0 ? start : wanted;
-      path.add(new BlockCursor(indexes.apply(file.topIndex())));
+      path.add(new RowBlockCursor(indexes.apply(file.topIndex())));
     } else {
       while (level < path.size() && path.get(level).current().compareTo(key) >= 0) {
         level++;
@@ -94,7 +95,7 @@ final class FileCursor implements CellCursor {
 
   private @Nullable StoredCell lastKeyBefore(StoredCell key) {
     StoredCell below = null;
-    var index = new BlockCursor(indexes.apply(file.topIndex()));
+    var index = new RowBlockCursor(indexes.apply(file.topIndex()));
     for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
       StoredCell passed = index.lastBefore(key);
       below = passed != null ? passed : below;
@@ -104,10 +105,10 @@ final class FileCursor implements CellCursor {
       }
       IndexEntry entry = IndexEntry.of(found);
       if (entry instanceof IndexEntry.Block) {
-        passed = new BlockCursor(blocks.apply(entry.extent()), values).lastBefore(key);
+        passed = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values).lastBefore(key);
         return passed != null ? passed : below;
       }
-      index = new BlockCursor(indexes.apply(entry.extent()));
+      index = new RowBlockCursor(indexes.apply(entry.extent()));
     }
     throw new CorruptDataException("an index leads to no block");
   }
@@ -135,7 +136,7 @@ final class FileCursor implements CellCursor {
     path.subList(level + 1, path.size()).clear();
     IndexEntry entry = IndexEntry.of(path.getLast().current());
     while (!(entry instanceof IndexEntry.Block)) {
-      var below = new BlockCursor(indexes.apply(entry.extent()));
+      var below = new RowBlockCursor(indexes.apply(entry.extent()));
       StoredCell found = key == null ? below.next() : below.seek(key);
       if (found == null || path.size() == IndexEntry.MOST_LEVELS) {
         throw new CorruptDataException("an index leads to no block");
@@ -143,7 +144,7 @@ final class FileCursor implements CellCursor {
       path.add(below);
       entry = IndexEntry.of(found);
     }
-    cells = new BlockCursor(blocks.apply(entry.extent()), values);
+    cells = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values);
   }
 
   private @Nullable StoredCell ifInRange(@Nullable StoredCell cell) {

@@ -10,9 +10,10 @@ import java.util.function.Predicate;
  * whether the cache is enough. They get thinner filters, and sections that are cheaper to miss.
  *
  * @param blockBytes of a block of cells, before compression
+ * @param compacted it is made of other files, and so will last
  * @param format as the footer gives it
  */
-public record FileLayout(int blockBytes, boolean large, int format) {
+public record FileLayout(int blockBytes, boolean large, boolean compacted, int format) {
   private static final int LARGE_FILE_BLOCKS = 1 << 10;
   private static final int MOST_BITS_PER_ROW = 10;
   private static final int FEWEST_BITS_PER_ROW = 4;
@@ -22,14 +23,14 @@ public record FileLayout(int blockBytes, boolean large, int format) {
 
   /** In the newest format. */
   public FileLayout(int blockBytes, boolean large) {
-    this(blockBytes, large, Footer.FORMAT);
+    this(blockBytes, large, large, Footer.FORMAT);
   }
 
   /** In the newest format that every node can read. */
   public FileLayout allowedBy(Predicate<ClusterVersion> version) {
     return version.test(ClusterVersion.V6)
         ? this
-        : new FileLayout(blockBytes, large, Footer.FORMAT_OF_VERSION_5);
+        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5);
   }
 
   boolean isOfVersion5() {
@@ -38,7 +39,11 @@ public record FileLayout(int blockBytes, boolean large, int format) {
 
   /** For a file that is made of so many stored bytes. */
   public static FileLayout of(int blockBytes, long inputBytes) {
-    return new FileLayout(blockBytes, inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes);
+    return new FileLayout(
+        blockBytes,
+        inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes,
+        inputBytes > 0,
+        Footer.FORMAT);
   }
 
   /** For what comes from memory. */

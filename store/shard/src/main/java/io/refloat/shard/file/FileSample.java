@@ -56,7 +56,7 @@ public record FileSample(long bytes, List<byte[]> rows) {
   }
 
   /** An index lies after all that it points to, so this serves at every level. */
-  private static @Nullable StoredCell firstEndingAfter(long offset, BlockCursor index) {
+  private static @Nullable StoredCell firstEndingAfter(long offset, RowBlockCursor index) {
     StoredCell entry = index.next();
     while (entry != null && IndexEntry.of(entry).extent().end() <= offset) {
       entry = index.next();
@@ -66,11 +66,11 @@ public record FileSample(long bytes, List<byte[]> rows) {
 
   /** Goes down the indexes by the entry that {@code choice} takes in each, to that of a block. */
   private static @Nullable StoredCell findBlock(
-      Function<BlockCursor, @Nullable StoredCell> choice, SortedFile file, ReadScope scope) {
+      Function<RowBlockCursor, @Nullable StoredCell> choice, SortedFile file, ReadScope scope) {
     Function<BlockHandle, byte[]> indexes = file.indexes(scope);
     BlockHandle index = file.topIndex();
     for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
-      StoredCell entry = choice.apply(new BlockCursor(indexes.apply(index)));
+      StoredCell entry = choice.apply(new RowBlockCursor(indexes.apply(index)));
       if (entry == null || IndexEntry.of(entry) instanceof IndexEntry.Block) {
         return entry;
       }

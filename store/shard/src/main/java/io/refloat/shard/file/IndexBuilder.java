@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 final class IndexBuilder {
   private static final int FEWEST_ENTRIES = 4;
 
-  private final BlockBuilder entries = new BlockBuilder();
+  private final RowBlockBuilder entries = new RowBlockBuilder();
   private CellBounds bounds = CellBounds.NONE;
 
   void add(StoredCell key, IndexEntry entry, CellBounds ofCells) {

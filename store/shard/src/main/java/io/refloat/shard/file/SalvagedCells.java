@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.ChunkedValues;
@@ -123,7 +124,8 @@ public final class SalvagedCells {
     long indexed = 0;
     try {
       var cells =
-          new BlockCursor(block, (places, _, _) -> chunks.addAll(ValueChunks.extents(places)));
+          CellBlockBuilder.cursorOf(
+              block, (places, _, _) -> chunks.addAll(ValueChunks.extents(places)));
       for (StoredCell cell = cells.next(); cell != null; cell = cells.next()) {
         if (cell.isAfterRow() || (previous != null && previous.compareTo(cell) > 0)) {
           return;
@@ -199,7 +201,7 @@ public final class SalvagedCells {
 
   private final class Cursor implements CellCursor {
     private final Iterator<Piece> ahead;
-    private BlockCursor cells = new BlockCursor(new BlockBuilder().finish());
+    private BlockCursor cells = new RowBlockCursor(new RowBlockBuilder().finish());
     private long origin;
 
     Cursor(Iterator<Piece> ahead) {
@@ -226,7 +228,7 @@ public final class SalvagedCells {
         } else if (ahead.hasNext()) {
           Piece piece = ahead.next();
           origin = piece.origin;
-          cells = new BlockCursor(load(piece.extent), chunks());
+          cells = CellBlockBuilder.cursorOf(load(piece.extent), chunks());
         } else {
           return null;
         }

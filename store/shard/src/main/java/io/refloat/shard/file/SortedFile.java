@@ -104,7 +104,7 @@ public final class SortedFile {
     SortedFile file = open(ref, reader, cache, tail);
     file.hold(file.topIndex(), tail);
 
-    var sections = new BlockCursor(file.held.getFirst().block);
+    var sections = new RowBlockCursor(file.held.getFirst().block);
     for (StoredCell entry = sections.next(); entry != null; entry = sections.next()) {
       if (IndexEntry.of(entry) instanceof IndexEntry.Section section
           && section.extent().offset() >= tailStart) {
@@ -223,7 +223,7 @@ public final class SortedFile {
       if (index == null) {
         return entry;
       }
-      StoredCell found = new BlockCursor(index).seek(key);
+      StoredCell found = new RowBlockCursor(index).seek(key);
       entry = found == null ? null : IndexEntry.of(found);
       if (!(entry instanceof IndexEntry.Subtree)) {
         return entry;
@@ -255,7 +255,7 @@ public final class SortedFile {
       }
     }
     byte[] index = ifPresent(section.extent());
-    StoredCell entry = index == null ? null : new BlockCursor(index).seek(key);
+    StoredCell entry = index == null ? null : new RowBlockCursor(index).seek(key);
     return entry == null || ifPresent(IndexEntry.of(entry).extent()) == null;
   }
 

@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * one block of each level of the index, whatever the size of the file and of its values.
  */
 public final class SortedFileWriter {
-  private static final int LONG_KEY_BYTES = 1 << 10;
-  private static final int LONG_KEYS_PER_BLOCK = 16;
 
   private final Consumer<ByteBuffer> file;
   private final FileLayout layout;
-  private final BlockBuilder cells = new BlockBuilder();
+  private final CellBlockBuilder cells;
+  private final BlockPacker chunks;
   private final IndexBuilder index = new IndexBuilder();
   private final FileSummaryBuilder summary;
 
@@ -43,22 +42,23 @@ public final class SortedFileWriter {
   public SortedFileWriter(Consumer<ByteBuffer> file, FileLayout layout) {
     this.file = file;
     this.layout = layout;
+    cells = new CellBlockBuilder(layout);
+    chunks = new BlockPacker(layout);
     summary = new FileSummaryBuilder(layout.blockBytes() / 4);
   }
 
   public void add(StoredCell cell) {
-    if (endsBlockBefore(cell)) {
+    if (cells.endsBefore(cell)) {
       endBlock(cells.last().separatorBefore(cell));
       if (index.entries() == layout.blocksPerSection() || index.isFull(layout.blockBytes())) {
         endSection();
       }
     }
     boolean chunked = cell.isChunked() || cell.valueBytes() > layout.chunkBytes();
-    boolean beginsRow =
-        chunked
-            ? cells.addChunked(cell, ValueChunks.write(cell, layout.chunkBytes(), this::write))
-            : cells.add(cell, cell.value());
-    if (beginsRow) {
+    ByteReader places =
+        chunked ? ValueChunks.write(cell, layout.chunkBytes(), it -> write(chunks.pack(it))) : null;
+    if (cells.add(cell, places)) {
+
       rowHashes.add(BloomFilter.hashOfRow(cell));
     }
     sectionBytes += cell.rowTo() - cell.rowFrom() + cell.columnBytes();
@@ -70,7 +70,7 @@ public final class SortedFileWriter {
 
   /** Ends the file, and returns its length. It may have no cells. */
   public long finish(WriteHistorySnapshot checkpoint) {
-    if (cells.cells() > 0) {
+    if (!cells.isEmpty()) {
       endBlock(cells.last());
       endSection();
     }
@@ -112,24 +112,9 @@ public final class SortedFileWriter {
     return requireNonNull(footer, "the file is not finished");
   }
 
-  /**
-   * A block runs on to the end of its row if it can, so that a get needs just one. The index may
-   * have to repeat the key of its last cell, so long keys get larger blocks.
-   */
-  private boolean endsBlockBefore(StoredCell next) {
-    if (cells.size() < layout.blockBytes()) {
-      return false;
-    }
-    StoredCell last = cells.last();
-    int keyBytes = last.rowTo() - last.rowFrom() + last.columnBytes() - last.valueBytes();
-    return (cells.size() >= 2 * layout.blockBytes() || !next.hasRowOf(last))
-        && (keyBytes < LONG_KEY_BYTES || cells.size() >= LONG_KEYS_PER_BLOCK * keyBytes);
-  }
-
   private void endBlock(StoredCell key) {
-    var entry = new IndexEntry.Block(write(cells.finish()));
-    index.add(key, entry, layout.isOfVersion5() ? CellBounds.UNKNOWN : blockBounds);
-    blockBounds = CellBounds.NONE;
+    CellBounds bounds = cells.bounds();
+    index.add(key, new IndexEntry.Block(write(cells.finish())), bounds);
   }
 
   private void endSection() {
@@ -159,11 +144,10 @@ public final class SortedFileWriter {
   }
 
   private BlockHandle write(byte[] block) {
-    return write(new ByteReader(block));
+    return write(BlockCodec.pack(new ByteReader(block)));
   }
 
-  private BlockHandle write(ByteReader block) {
-    ByteBuffer stored = BlockCodec.pack(block);
+  private BlockHandle write(ByteBuffer stored) {
     var extent = new BlockHandle(length, stored.remaining());
     file.accept(stored);
     length = extent.end();

@@ -1,8 +1,11 @@
 package io.refloat.shard.file;
 
 import io.refloat.fuzz.FuzzTarget;
+import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.columns.ColumnBlockBuilder;
+import io.refloat.shard.columns.ColumnBlockCursor;
 import io.refloat.shard.model.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,6 +13,27 @@ import net.jpountz.lz4.LZ4Exception;
 
 /** The input as a stored block with a right checksum, as a block of cells, and as a filter. */
 public final class BlockFuzz implements FuzzTarget {
+  private final boolean byColumns;
+
+  private BlockFuzz(boolean byColumns) {
+    this.byColumns = byColumns;
+  }
+
+  public static FuzzTarget byRows() {
+    return new BlockFuzz(false);
+  }
+
+  /** Its stored seed is in Zstandard. */
+  public static FuzzTarget byColumns() {
+    return new BlockFuzz(true);
+  }
+
+  private static BlockCursor cursorOf(byte[] block) {
+    return ColumnBlockCursor.canRead(block)
+        ? new ColumnBlockCursor(block)
+        : new RowBlockCursor(block);
+  }
+
   @Override
   public void decode(byte[] input) {
     for (Runnable reading :
@@ -29,16 +53,20 @@ public final class BlockFuzz implements FuzzTarget {
   }
 
   private static void walk(byte[] block) {
-    var cursor = new BlockCursor(block);
+    BlockCursor cursor = cursorOf(block);
     for (StoredCell cell = cursor.next(); cell != null; cell = cursor.next()) {
       SampleCells.use(cell);
     }
   }
 
   private static void seek(byte[] block) {
-    var cursor = new BlockCursor(block);
-    for (int row = 1; row < 16 && cursor.seek(SampleCells.beforeRow(row)) != null; row += 5) {
-      SampleCells.use(cursor.current());
+    BlockCursor cursor = cursorOf(block);
+    var _ = cursor.lastBefore(SampleCells.beforeRow(7));
+    StoredCell cell;
+    for (int row = 1;
+        row < 16 && (cell = cursor.seek(SampleCells.beforeRow(row))) != null;
+        row += 5) {
+      SampleCells.use(cell);
     }
   }
 
@@ -51,9 +79,18 @@ public final class BlockFuzz implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
-    var builder = new BlockBuilder();
+    var builder = new RowBlockBuilder();
     SampleCells.first(40).forEach(cell -> builder.add(cell, cell.value()));
     byte[] block = builder.finish();
-    return List.of(block, FuzzTarget.bytesOf(BlockCodec.pack(new ByteReader(block))));
+    if (!byColumns) {
+      return List.of(block, FuzzTarget.bytesOf(BlockCodec.pack(new ByteReader(block))));
+    }
+    var columns = new ColumnBlockBuilder(block, 14, 40);
+    var cursor = new RowBlockCursor(block);
+    for (StoredCell cell = cursor.next(); cell != null; cell = cursor.next()) {
+      columns.add(cell);
+    }
+    byte[] laidOut = columns.finish();
+    return List.of(laidOut, FuzzTarget.bytesOf(BlockCodec.packWithZstd(new ByteReader(laidOut))));
   }
 }

@@ -16,7 +16,7 @@ import io.refloat.shard.cells.StoredCell;
  *
  * <p>An index's key that stands for the end of a row has nothing between its row and its value.
  */
-final class BlockBuilder {
+final class RowBlockBuilder {
   static final int NEW_ROW = 4;
   static final int AFTER_ROW = 16;
   static final int CHUNKED = 32;

@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.ChunkedValues;
@@ -7,8 +8,8 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 
-/** Goes forward through a block that {@link BlockBuilder} made. */
-final class BlockCursor {
+/** Goes forward through a block that {@link RowBlockBuilder} made. */
+final class RowBlockCursor implements BlockCursor {
   /** Above what any client may write. */
   private static final int LARGEST_VALUE_BYTES = 32 << 20;
 
@@ -19,12 +20,12 @@ final class BlockCursor {
   private final StoredCell cell = new StoredCell();
   private int nextPosition;
 
-  BlockCursor(byte[] block) {
+  RowBlockCursor(byte[] block) {
     this(block, null);
   }
 
   /** A block that may have chunked cells. */
-  BlockCursor(byte[] block, @Nullable ChunkedValues values) {
+  RowBlockCursor(byte[] block, @Nullable ChunkedValues values) {
     this.values = values;
     this.block = block;
     marks = intAt(block.length - Integer.BYTES);
@@ -39,8 +40,8 @@ final class BlockCursor {
     return cell;
   }
 
-  /** Moves to the first cell not before {@code key}, which lies after the current cell. */
-  @Nullable StoredCell seek(StoredCell key) {
+  @Override
+  public @Nullable StoredCell seek(StoredCell key) {
     skipTowards(key);
     StoredCell found = next();
     while (found != null && found.compareTo(key) < 0) {
@@ -49,8 +50,8 @@ final class BlockCursor {
     return found;
   }
 
-  /** The last cell before {@code key}, if any. For a cursor that has not moved, and it stays so. */
-  @Nullable StoredCell lastBefore(StoredCell key) {
+  @Override
+  public @Nullable StoredCell lastBefore(StoredCell key) {
     skipTowards(key);
     StoredCell passed = null;
     for (StoredCell at = next(); at != null && at.compareTo(key) < 0; at = next()) {
@@ -78,20 +79,21 @@ final class BlockCursor {
     nextPosition = start;
   }
 
-  @Nullable StoredCell next() {
+  @Override
+  public @Nullable StoredCell next() {
     return nextPosition < cellsEnd ? readAt(nextPosition) : null;
   }
 
   private StoredCell readAt(int position) {
     var in = new ByteReader(block, position, cellsEnd);
     int tag = in.readByte();
-    if ((tag & BlockBuilder.NEW_ROW) != 0) {
+    if ((tag & RowBlockBuilder.NEW_ROW) != 0) {
       cell.readRow(in, in.readVarInt());
     } else {
       var row = new ByteReader(block, in.readVarInt(), cellsEnd);
       cell.readRow(row, row.readVarInt());
     }
-    if ((tag & BlockBuilder.AFTER_ROW) != 0) {
+    if ((tag & RowBlockBuilder.AFTER_ROW) != 0) {
       cell.readColumn(CellType.DELETE_ROW, StoredCell.AFTER_FAMILIES, in, 0);
       cell.setVersion(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     } else {
@@ -99,7 +101,7 @@ final class BlockCursor {
       cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
     }
     cell.readLimitsVersion(tag, in);
-    if ((tag & BlockBuilder.CHUNKED) != 0) {
+    if ((tag & RowBlockBuilder.CHUNKED) != 0) {
       readChunked(in);
     } else {
       cell.readValue(in, in.readVarInt());
