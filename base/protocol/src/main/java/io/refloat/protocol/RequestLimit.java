@@ -34,6 +34,9 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
   /** A request that holds only a few names and numbers. */
   static final RequestLimit QUESTION = new RequestLimit(16 << 10, 1 << 10);
 
+  /** Watches of many tables' maps. */
+  static final RequestLimit WATCHES = new RequestLimit(64 << 10, 4 << 10);
+
   /** A ping, or a chunk of a tunnel. */
   static final RequestLimit RELAYED =
       new RequestLimit(LargeRequestAdmission.LARGE_BYTES, Integer.MAX_VALUE);
@@ -51,6 +54,9 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
   static RequestLimit of(MethodDescriptor<?, ?> method) {
     if (method.getFullMethodName().equals(AdminGrpc.getSubmitMethod().getFullMethodName())) {
       return OPERATION;
+    }
+    if (method.getFullMethodName().equals(AdminGrpc.getWatchMapsMethod().getFullMethodName())) {
+      return WATCHES;
     }
     return switch (String.valueOf(method.getServiceName())) {
       case DataGrpc.SERVICE_NAME ->

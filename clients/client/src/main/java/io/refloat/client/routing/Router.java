@@ -39,6 +39,7 @@ public final class Router implements AutoCloseable {
           Refusal.Reason.FAMILY_DROPPED, Reason.FAMILY_DROPPED);
 
   private final ActiveCoordinator coordinator;
+  private final MapWatches watches;
   private final Dispatcher dispatcher;
   private final Environment environment;
   private final Duration timeout;
@@ -64,6 +65,7 @@ public final class Router implements AutoCloseable {
       Duration timeout,
       long maxOutstandingBytes) {
     this.coordinator = coordinator;
+    this.watches = new MapWatches(coordinator, environment);
     this.dispatcher = new Dispatcher(network, environment, turns, links, new CallListener());
     this.environment = environment;
     this.timeout = timeout;
@@ -425,7 +427,7 @@ public final class Router implements AutoCloseable {
 
   private ShardMap startFollowing(String table) {
     var map = new ShardMap(table);
-    new ShardMapWatcher(map, coordinator, environment, turns, new MapListener()).ask();
+    new ShardMapWatcher(map, watches, environment, turns, new MapListener()).ask();
     return map;
   }
 

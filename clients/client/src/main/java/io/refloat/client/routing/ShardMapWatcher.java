@@ -3,20 +3,17 @@ package io.refloat.client.routing;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.environment.Backoff;
 import io.refloat.protocol.MapUpdate;
-import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link ShardMap} up to date, with one call at a time, until the table is not found. */
+/** Keeps a {@link ShardMap} up to date, with one watch at a time, until the table is not found. */
 final class ShardMapWatcher {
-  private static final Duration WAIT = Duration.ofSeconds(3);
-  private static final Duration TIMEOUT = WAIT.plusSeconds(3);
-  private static final Duration AFTER_FAILURE = Duration.ofMillis(32);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(32), Duration.ofSeconds(1));
 
   /** Longer news would keep a thread of the network from the servers' answers. */
   private static final int MOST_BYTES_IN_PLACE = 8 << 10;
@@ -38,19 +35,22 @@ final class ShardMapWatcher {
   }
 
   private final ShardMap map;
-  private final ActiveCoordinator coordinator;
+  private final MapWatches watches;
   private final Environment environment;
   private final CombiningLock turns;
   private final Listener listener;
 
+  /** In a row. Used by one watch at a time. */
+  private int refusals;
+
   ShardMapWatcher(
       ShardMap map,
-      ActiveCoordinator coordinator,
+      MapWatches watches,
       Environment environment,
       CombiningLock turns,
       Listener listener) {
     this.map = map;
-    this.coordinator = coordinator;
+    this.watches = watches;
     this.environment = environment;
     this.turns = turns;
     this.listener = listener;
@@ -61,12 +61,12 @@ final class ShardMapWatcher {
     if (listener.isClosed()) {
       return;
     }
-    WatchMapRequest request = map.whatIsKnown().setWaitMillis((int) WAIT.toMillis()).build();
+    WatchMapRequest request = map.whatIsKnown().build();
     long askedBelow = listener.nextNumber();
     turns.afterwards(
         () ->
             MapUpdate.fetch(
-                    request, it -> coordinator.call(AdminGrpc.getWatchMapMethod(), it, TIMEOUT))
+                    request, watches::watch)
                 .whenComplete((news, failure) -> heard(askedBelow, news, failure)));
   }
 
@@ -87,6 +87,7 @@ final class ShardMapWatcher {
       failed(askedBelow, Status.Code.INTERNAL);
       throw e;
     }
+    refusals = 0;
     turns.take(this::ask);
   }
 
@@ -96,7 +97,9 @@ final class ShardMapWatcher {
     } else if (code == Status.Code.PERMISSION_DENIED) {
       turns.take(() -> listener.denied(map));
     } else {
-      environment.after(AFTER_FAILURE, () -> turns.take(this::ask));
+      // A call that found no coordinator has waited already, and burdened none.
+      refusals = code == Status.Code.DEADLINE_EXCEEDED ? 0 : refusals + 1;
+      environment.after(BACKOFF.after(refusals, environment.random()), () -> turns.take(this::ask));
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.refloat.coordinator.api;
 
+import io.refloat.protocol.admin.WatchMapsRequest;
+import io.refloat.protocol.admin.WatchMapsReply;
+import io.refloat.coordinator.shardmap.WatchSessions;
+import com.google.common.primitives.Ints;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.shardmap.ShardMapPublisher;
 import io.refloat.coordinator.state.ClusterChange;
@@ -15,10 +19,32 @@ import java.util.concurrent.CompletableFuture;
  * more than what changed, however far behind it is and whichever coordinator it asked before.
  */
 public final class MapService {
+  /** A watch takes about a quarter of this. */
+  private static final int HEAP_BYTES_PER_WATCH = 2 << 10;
+
   private final ShardMapPublisher publisher;
+  private final WatchSessions sessions;
 
   public MapService(Engine<ClusterState, ClusterChange, Effect> engine, Environment environment) {
     publisher = new ShardMapPublisher(engine, environment);
+    sessions =
+        new WatchSessions(
+            (request, until) -> {
+              OperationParser.name("table", request.getTable());
+              return publisher.watch(request, until);
+            },
+            environment,
+            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH));
+  }
+
+  public CompletableFuture<WatchMapsReply> watchMany(WatchMapsRequest request) {
+    return sessions
+        .answer(request, AdminService.waitOf(request.getWaitMillis()))
+        .thenApply(
+            reply -> {
+              publisher.sent(reply.getAnswersMap().values());
+              return reply;
+            });
   }
 
   public CompletableFuture<WatchMapReply> watch(WatchMapRequest request) {

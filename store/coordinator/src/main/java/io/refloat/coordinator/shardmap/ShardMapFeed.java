@@ -9,7 +9,6 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
-import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.WatchMapReply;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -63,7 +62,7 @@ final class ShardMapFeed {
   }
 
   /** The reply to a follower at {@code known}, or empty if it must be served some other way. */
-  CompletableFuture<Optional<WatchMapReply>> next(long known, Duration wait) {
+  CompletableFuture<Optional<WatchMapReply>> next(long known, CompletableFuture<?> until) {
     var follower = new Follower(known, new CompletableFuture<>());
     synchronized (this) {
       askedNanos = environment.nanos();
@@ -81,9 +80,8 @@ final class ShardMapFeed {
       }
       waiting.add(follower);
     }
-    Environment.Alarm alarm = environment.after(wait, () -> tellNothing(follower));
-    Callers.whenGone(() -> tellNothing(follower));
-    return follower.reply().whenComplete((_, _) -> alarm.cancel());
+    until.thenRun(() -> tellNothing(follower));
+    return follower.reply();
   }
 
   /** Blocks until the feed has ended. Those who wait then are sent away with an empty result. */
@@ -137,16 +135,12 @@ final class ShardMapFeed {
   }
 
   private WatchMapReply tell(List<ShardMapDelta> rounds) {
-    WatchMapReply reply;
     if (rounds.size() == 1) {
-      reply = shelf.begin(rounds.getFirst());
-    } else {
-      WatchMapReply.Builder joined = rounds.getLast().heading();
-      rounds.forEach(round -> joined.addAllPages(round.pages()));
-      reply = joined.build();
+      return shelf.begin(rounds.getFirst());
     }
-    pace.sent(rounds.stream().mapToLong(ShardMapDelta::bytes).sum());
-    return reply;
+    WatchMapReply.Builder joined = rounds.getLast().heading();
+    rounds.forEach(round -> joined.addAllPages(round.pages()));
+    return joined.build();
   }
 
   private void tellNothing(Follower follower) {

@@ -1,5 +1,9 @@
 package io.refloat.coordinator.shardmap;
 
+import io.refloat.protocol.Callers;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.coordinator.core.Effect;
@@ -39,7 +43,36 @@ public final class ShardMapPublisher {
     pace = new PublishInterval(environment);
   }
 
+  /** Answers a watch that is a call of its own. */
   public CompletableFuture<WatchMapReply> answer(WatchMapRequest request, Duration wait) {
+    var until = new CompletableFuture<Boolean>();
+    CompletableFuture<WatchMapReply> reply = watch(request, until);
+    Environment.Alarm alarm = environment.after(wait, () -> until.complete(true));
+    Callers.whenGone(() -> until.complete(true));
+    return reply.whenComplete(
+        (news, _) -> {
+          alarm.cancel();
+          if (news != null) {
+            sent(List.of(news));
+          }
+        });
+  }
+
+  /** Counts the changes that one call has carried, by which the feeds pace themselves. */
+  public void sent(Collection<WatchMapReply> answers) {
+    long bytes =
+        answers.stream()
+            .filter(it -> !it.getWhole())
+            .flatMap(it -> it.getPagesList().stream())
+            .mapToLong(ByteString::size)
+            .sum();
+    if (bytes > 0) {
+      pace.sent(bytes);
+    }
+  }
+
+  /** Answers when there is news, or with none once {@code until} is complete. */
+  public CompletableFuture<WatchMapReply> watch(WatchMapRequest request, CompletableFuture<?> until) {
     Optional<WatchMapReply> nextPage = shelf.resume(request.getFrom());
     if (nextPage.isPresent()) {
       return completedFuture(nextPage.get());
@@ -48,7 +81,7 @@ public final class ShardMapPublisher {
       return wholeMap(request);
     }
     return feedFor(request)
-        .map(feed -> feed.next(request.getKnownVersion(), wait))
+        .map(feed -> feed.next(request.getKnownVersion(), until))
         .orElseGet(() -> completedFuture(Optional.empty()))
         .thenCompose(reply -> reply.isPresent() ? completedFuture(reply.get()) : catchUp(request));
   }

@@ -1,0 +1,206 @@
+package io.refloat.coordinator.shardmap;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.admin.WatchMapsReply;
+import io.refloat.protocol.admin.WatchMapsRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each client's watches between its calls, so that a table costs nothing until it changes. A
+ * session may be forgotten at any time: its client then opens another. For any thread.
+ */
+public final class WatchSessions {
+  private static final Duration KEPT_UNASKED = Duration.ofSeconds(10);
+  private static final int REPLY_BYTES = 256 << 10;
+
+  /** Answers one watch when there is news, or with none once {@code until} is complete. */
+  public interface Source {
+    CompletableFuture<WatchMapReply> watch(WatchMapRequest request, CompletableFuture<?> until);
+  }
+
+  private final Source source;
+  private final Environment environment;
+  private final int capacity;
+  private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+  private final AtomicInteger watches = new AtomicInteger();
+
+  /** Keeps about {@code capacity} sessions and watches at most. */
+  public WatchSessions(Source source, Environment environment, int capacity) {
+    this.source = source;
+    this.environment = environment;
+    this.capacity = capacity;
+  }
+
+  public CompletableFuture<WatchMapsReply> answer(WatchMapsRequest request, Duration wait) {
+    int added = request.getWatchesCount() + (request.getOpens() ? 1 : 0);
+    if (added > 0 && sessions.size() + watches.get() + added > capacity) {
+      var full =
+          Status.RESOURCE_EXHAUSTED
+              .withDescription(capacity + " maps are being watched already")
+              .asRuntimeException();
+      Optional.ofNullable(sessions.get(request.getSession())).ifPresent(it -> it.end(full));
+      throw full;
+    }
+    Session session =
+        request.getOpens()
+            ? sessions.computeIfAbsent(request.getSession(), Session::new)
+            : sessions.get(request.getSession());
+    if (session == null) {
+      return completedFuture(forgotten());
+    }
+    request.getWatchesMap().forEach(session::watch);
+    return session.hold(wait);
+  }
+
+  private static WatchMapsReply forgotten() {
+    return WatchMapsReply.newBuilder().setForgotten(true).build();
+  }
+
+  private static boolean concernsOneTable(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Status.Code code = Status.fromThrowable(failure).getCode();
+    return cause instanceof IllegalArgumentException
+        || code == Status.Code.INVALID_ARGUMENT
+        || code == Status.Code.NOT_FOUND;
+  }
+
+  private final class Session {
+    private final long id;
+
+    // Guarded by this. Nothing is completed while it is held.
+
+    /** What calls off each watch whose answer has not been sent. */
+    private final Map<Long, CompletableFuture<Boolean>> open = new HashMap<>();
+
+    /** Empty for a watch that was refused. */
+    private final SequencedMap<Long, Optional<WatchMapReply>> unsent = new LinkedHashMap<>();
+
+    private @Nullable CompletableFuture<WatchMapsReply> held;
+    private Environment.Alarm expiry = () -> {};
+    private long sent;
+    private boolean ended;
+
+    Session(long id) {
+      this.id = id;
+    }
+
+    void watch(long number, WatchMapRequest request) {
+      var until = new CompletableFuture<Boolean>();
+      synchronized (this) {
+        if (ended || open.putIfAbsent(number, until) != null) {
+          return;
+        }
+        watches.incrementAndGet();
+      }
+      Network.withoutThrowing(() -> source.watch(request, until))
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null || concernsOneTable(failure)) {
+                  answered(number, Optional.ofNullable(reply));
+                } else {
+                  end(failure);
+                }
+              });
+    }
+
+    /** Takes the place of the call that was held. */
+    CompletableFuture<WatchMapsReply> hold(Duration wait) {
+      var call = new CompletableFuture<WatchMapsReply>();
+      CompletableFuture<WatchMapsReply> former;
+      WatchMapsReply nothing;
+      boolean isDue;
+      synchronized (this) {
+        if (ended) {
+          return completedFuture(forgotten());
+        }
+        former = held;
+        held = call;
+        nothing = WatchMapsReply.newBuilder().setAnswered(sent).build();
+        isDue = !unsent.isEmpty() || wait.isZero();
+        expiry.cancel();
+        expiry =
+            environment.after(
+                wait.plus(KEPT_UNASKED), () -> end(Status.UNAVAILABLE.asRuntimeException()));
+      }
+      if (former != null) {
+        former.complete(nothing);
+      }
+      if (isDue) {
+        reply();
+        return call;
+      }
+      Environment.Alarm alarm = environment.after(wait, this::reply);
+      return call.whenComplete((_, _) -> alarm.cancel());
+    }
+
+    void end(Throwable why) {
+      CompletableFuture<WatchMapsReply> call;
+      List<CompletableFuture<Boolean>> calledOff;
+      synchronized (this) {
+        ended = true;
+        expiry.cancel();
+        call = held;
+        held = null;
+        calledOff = List.copyOf(open.values());
+        watches.addAndGet(-open.size());
+        open.clear();
+        unsent.clear();
+      }
+      sessions.remove(id, this);
+      calledOff.forEach(until -> until.complete(true));
+      if (call != null) {
+        call.completeExceptionally(why);
+      }
+    }
+
+    /** Another thread replies, and takes along whatever else has been answered by then. */
+    private synchronized void answered(long number, Optional<WatchMapReply> answer) {
+      if (!ended) {
+        unsent.put(number, answer);
+        if (held != null && unsent.size() == 1) {
+          environment.start("send-maps", this::reply);
+        }
+      }
+    }
+
+    private void reply() {
+      CompletableFuture<WatchMapsReply> call;
+      var reply = WatchMapsReply.newBuilder();
+      synchronized (this) {
+        call = held;
+        if (call == null) {
+          return;
+        }
+        held = null;
+        for (int bytes = 0; bytes < REPLY_BYTES && !unsent.isEmpty(); sent++) {
+          Map.Entry<Long, Optional<WatchMapReply>> next = unsent.pollFirstEntry();
+          long number = next.getKey();
+          next.getValue()
+              .ifPresentOrElse(it -> reply.putAnswers(number, it), () -> reply.addRefused(number));
+          bytes += Long.BYTES + next.getValue().map(WatchMapReply::getSerializedSize).orElse(0);
+          open.remove(number);
+          watches.decrementAndGet();
+        }
+        reply.setAnswered(sent);
+      }
+      call.complete(reply.build());
+    }
+  }
+}
