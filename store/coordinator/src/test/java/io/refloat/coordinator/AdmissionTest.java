@@ -96,6 +96,33 @@ class AdmissionTest {
   }
 
   @Test
+  void aFloodOfOperationsOnOneTableDoesNotStarveAnother() {
+    SimulatedCluster.run(
+        1,
+        1,
+        1,
+        cluster -> {
+          createWideTable(cluster);
+          long hold = cluster.submit(Ask.hold("wide").setDeadlineMillis(5_000));
+          List<Long> flood =
+              IntStream.range(0, SHARDS)
+                  .mapToObj(i -> cluster.submit(Ask.split("wide", key(i) + "m")))
+                  .toList();
+          cluster.awaitEnd(hold);
+
+          long other = cluster.submit(Ask.split("t", "bb"));
+          cluster.awaitEnd(other);
+          for (long split : flood) {
+ cluster.awaitEnd(split);
+}
+
+          long ended = cluster.operation(other).getEndedMicros();
+          assertThat(flood.stream().filter(it -> cluster.operation(it).getEndedMicros() <= ended).count())
+              .isLessThan(SHARDS / 4);
+        });
+  }
+
+  @Test
   void aRecoveryDoesNotQueueBehindOperations() {
     SimulatedCluster.run(
         1,

@@ -1,5 +1,8 @@
 package io.refloat.coordinator.assignment;
 
+import io.refloat.coordinator.state.TableId;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.core.Term;
@@ -18,12 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Bounds how many shards are being flushed, closed and reopened for splits, merges and moves, on
@@ -70,16 +71,19 @@ final class OperationAdmission {
   /** The two shards of a merge wait under one operation, and are let in together. */
   private final Map<Long, Map<ShardId, IncarnationId>> waiting = new HashMap<>();
 
-  private final Map<ShardId, Long> waitsFor = new HashMap<>();
+  private final Map<ShardId, Wait> waitsFor = new HashMap<>();
+  private final Multiset<TableId> backlogs = HashMultiset.create();
 
-  /** Oldest operation first. One that waits no more is dropped when its turn comes. */
-  private final Map<IncarnationId, NavigableSet<Long>> queues = new HashMap<>();
+  /** An operation that waits no more is dropped when its turn comes. */
+  private final Map<IncarnationId, AdmissionQueue> queues = new HashMap<>();
 
   /** The servers that may have both room and a queue. They take turns. */
   private final SequencedSet<IncarnationId> toLookAt = new LinkedHashSet<>();
 
   private volatile int busyCount;
   private volatile int waitingCount;
+
+  private record Wait(long operation, TableId table, int backlog) {}
 
   private record Busy(IncarnationId server, long sinceNanos) {}
 
@@ -151,7 +155,7 @@ final class OperationAdmission {
     boolean yields = detector.isClusterBehind() && environment.nanos() - backlogEndsNanos < 0;
     while (!yields && busy.size() < most && !toLookAt.isEmpty()) {
       IncarnationId server = toLookAt.removeFirst();
-      NavigableSet<Long> queue = queues.get(server);
+      AdmissionQueue queue = queues.get(server);
       if (queue != null && queue.isEmpty()) {
         queues.remove(server);
       } else if (queue != null && hasRoom(server)) {
@@ -172,7 +176,8 @@ final class OperationAdmission {
     Map<ShardId, IncarnationId> shards = new TreeMap<>(waiting.getOrDefault(operation, Map.of()));
     Optional<IncarnationId> full = shards.values().stream().filter(it -> !hasRoom(it)).findFirst();
     if (full.isPresent()) {
-      queueOf(full.get()).add(operation);
+      Wait wait = requireNonNull(waitsFor.get(shards.keySet().iterator().next()));
+      queueOf(full.get()).add(operation, wait.backlog());
       return List.of();
     }
     shards.forEach(
@@ -185,15 +190,19 @@ final class OperationAdmission {
   }
 
   private void enqueue(long operation, ShardState shard) {
-    waitsFor.put(shard.id(), operation);
+    backlogs.add(shard.table());
+    int backlog = backlogs.count(shard.table());
+    waitsFor.put(shard.id(), new Wait(operation, shard.table(), backlog));
     waiting.computeIfAbsent(operation, _ -> new TreeMap<>()).put(shard.id(), shard.server());
-    queueOf(shard.server()).add(operation);
+    queueOf(shard.server()).add(operation, backlog);
     toLookAt.add(shard.server());
   }
 
   private void stopWaiting(ShardId shard) {
-    Long operation = waitsFor.remove(shard);
-    if (operation != null) {
+    Wait wait = waitsFor.remove(shard);
+    if (wait != null) {
+      long operation = wait.operation();
+      backlogs.remove(wait.table());
       Map<ShardId, IncarnationId> shards = requireNonNull(waiting.get(operation));
       shards.remove(shard);
       if (shards.isEmpty()) {
@@ -220,8 +229,8 @@ final class OperationAdmission {
     }
   }
 
-  private NavigableSet<Long> queueOf(IncarnationId server) {
-    return queues.computeIfAbsent(server, _ -> new TreeSet<>());
+  private AdmissionQueue queueOf(IncarnationId server) {
+    return queues.computeIfAbsent(server, _ -> new AdmissionQueue());
   }
 
   private boolean hasRoom(IncarnationId server) {

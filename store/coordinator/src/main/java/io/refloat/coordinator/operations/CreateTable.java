@@ -22,9 +22,6 @@ public record CreateTable(
   /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
   private static final long MAX_SHARDS_PER_SERVER = 10_000;
 
-  /** A shard counts once more for each such length of its key, which several nodes hold. */
-  private static final int KEY_BYTES_PER_SHARD = 512;
-
   public CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys) {
     this(table, families, splitKeys, Granularity.MICROS);
   }
@@ -82,20 +79,16 @@ public record CreateTable(
     TableId replaced = state.tableNamed(table).map(TableState::id).orElse(null);
     long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
     long taken =
-        state.shards().stream()
-            .filter(it -> !it.table().equals(replaced))
-            .mapToLong(it -> weightOf(it.range().start()))
+        state.tables().stream()
+            .filter(it -> !it.id().equals(replaced))
+            .mapToLong(TableState::weight)
             .sum();
-    long wanted = 1 + splitKeys.stream().mapToLong(CreateTable::weightOf).sum();
+    long wanted = 1 + splitKeys.stream().mapToLong(TableState::weightOf).sum();
     return Refusal.when(
         taken + wanted > most,
         Refusal.Kind.INVALID,
         "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
             .formatted(most, Math.max(most - taken, 0)));
-  }
-
-  private static long weightOf(RowKey key) {
-    return 1L + key.bytes().length / KEY_BYTES_PER_SHARD;
   }
 
   @Override

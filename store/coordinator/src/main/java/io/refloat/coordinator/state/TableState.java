@@ -29,6 +29,9 @@ public final class TableState {
   public record Head(
       TableDescriptor schema, long spreadVersion, Stage stage, long mapVersion, int firstShards) {}
 
+  /** A shard counts once more for each such length of its key, which several nodes hold. */
+  private static final int KEY_BYTES_PER_SHARD = 512;
+
   private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
   private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
   private final Map<IncarnationId, Integer> shardsByServer = new HashMap<>();
@@ -41,6 +44,7 @@ public final class TableState {
   private long mapVersion;
   private int openShards;
   private int shardsAtRest;
+  private long weight;
 
   TableState(Head head) {
     schema = head.schema();
@@ -159,6 +163,16 @@ public final class TableState {
     mapVersion++;
   }
 
+  /** How much of the cluster's room for shards it takes. */
+  public long weight() {
+    return weight;
+  }
+
+  /** The same for one shard. */
+  public static long weightOf(RowKey start) {
+    return 1L + start.bytes().length / KEY_BYTES_PER_SHARD;
+  }
+
   long nextMapVersion() {
     return ++mapVersion;
   }
@@ -166,6 +180,7 @@ public final class TableState {
   /** The caller goes on to {@link #markNewest}, for the shards in order of version. */
   void add(ShardState shard) {
     byStart.put(shard.range().start(), shard.id());
+    weight += weightOf(shard.range().start());
     count(shard, 1);
     files.count(shard, 1);
   }
@@ -190,6 +205,7 @@ public final class TableState {
   void remove(ShardState shard) {
     byStart.remove(shard.range().start());
     byVersion.remove(shard.id());
+    weight -= weightOf(shard.range().start());
     count(shard, -1);
     files.count(shard, -1);
   }

@@ -16,7 +16,6 @@ import org.HdrHistogram.Histogram;
 /** Takes other tables through their whole lives, and times each operation. All must complete. */
 final class OtherTables {
   private static final int AT_ONCE = 4;
-  private static final int LIVES_EACH = 15;
 
   private final Admin admin;
   private final List<String> servers;
@@ -27,13 +26,13 @@ final class OtherTables {
     this.servers = servers;
   }
 
-  void run(String namePrefix) throws InterruptedException {
+  void run(String namePrefix, int lives) throws InterruptedException {
     Workers.run(
         Environment.system(),
         "other-table",
         AT_ONCE,
         AT_ONCE,
-        i -> liveAgainAndAgain(namePrefix + "-other-" + i));
+        i -> liveAgainAndAgain(namePrefix + "-other-" + i, lives));
   }
 
   long count() {
@@ -44,8 +43,8 @@ final class OtherTables {
     return Duration.ofNanos(nanos.getValueAtPercentile(99));
   }
 
-  private void liveAgainAndAgain(String table) {
-    for (int life = 0; life < LIVES_EACH; life++) {
+  private void liveAgainAndAgain(String table, int lives) {
+    for (int life = 0; life < lives; life++) {
       timed(
           OperationRequest.createTable(
               table, List.of(Family.named("f")), OperationRequest.evenHexSplits(2)));

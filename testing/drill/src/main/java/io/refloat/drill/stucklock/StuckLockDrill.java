@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
  * back, and once the hold is cancelled or past its deadline every queued operation must end.
  */
 public final class StuckLockDrill implements Drill {
+  private static final int LIVES_OF_OTHER_TABLES = 15;
   private static final Duration LONGEST_DRAIN = Duration.ofMinutes(10);
 
   private final Shape shape;
@@ -37,6 +38,7 @@ public final class StuckLockDrill implements Drill {
   /**
    * What the stuck procedure did to the others.
    *
+   * @param otherTablesInDrainP99S of operations that came just as the queued ones began to run
    * @param drainS from the end of the hold until every queued operation had ended
    * @param completed of those that were queued; the rest were rolled back
    */
@@ -44,6 +46,7 @@ public final class StuckLockDrill implements Drill {
       long queued,
       long otherTablesOperations,
       double otherTablesP99S,
+      double otherTablesInDrainP99S,
       double blackoutFromDetectionS,
       double drainS,
       int completed) {}
@@ -70,14 +73,18 @@ public final class StuckLockDrill implements Drill {
       queued.submit(count, servers, random);
       run.step("running operations on other tables");
       var others = new OtherTables(admin, servers);
-      others.run(stage.table());
+      others.run(stage.table(), LIVES_OF_OTHER_TABLES);
       Duration blackout = killOne(run, stage, stage.servers().get(random.nextInt(servers.size())));
       long waiting = queued.stillQueued();
       if (waiting != count) {
         run.violations().add((count - waiting) + " operations did not wait for the table's lock");
       }
 
-      Duration drain = release(run, admin, hold);
+      release(run, admin, hold);
+      long released = System.nanoTime();
+      var inDrain = new OtherTables(admin, servers);
+      inDrain.run(stage.table(), 1);
+      Duration drain = awaitDrain(run, admin, released);
       int completed = queued.checkEnded(run.violations());
       LoadReport report = stage.verify();
       return new Findings(
@@ -86,6 +93,7 @@ public final class StuckLockDrill implements Drill {
               waiting,
               others.count(),
               seconds(others.p99()),
+ seconds(inDrain.p99()),
               seconds(blackout),
               seconds(drain),
               completed));
@@ -117,13 +125,15 @@ public final class StuckLockDrill implements Drill {
     return Duration.of(backMicros - recovery.getDetectedMicros(), ChronoUnit.MICROS);
   }
 
-  private Duration release(DrillRun run, Admin admin, long hold) throws InterruptedException {
+  private void release(DrillRun run, Admin admin, long hold) {
     run.step(deadline.isPresent() ? "waiting for the hold's deadline" : "cancelling the hold");
     if (deadline.isEmpty()) {
       admin.cancel(hold);
     }
     admin.await(hold);
-    long start = System.nanoTime();
+  }
+
+  private static Duration awaitDrain(DrillRun run, Admin admin, long start) throws InterruptedException {
     while (Environment.system().since(start).compareTo(LONGEST_DRAIN) < 0) {
       var status = admin.status();
       int left = status.getQueuedOperations() + status.getRunningOperations();

@@ -1,0 +1,47 @@
+package io.refloat.coordinator.assignment;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.HashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * The operations that wait for one server, in fair queueing among tables. Each is put as many
+ * rounds ahead as its table has shards waiting. So a quiet table passes a flood on others, and
+ * every operation's round comes.
+ */
+final class AdmissionQueue {
+  private record Entry(long round, int backlog, long operation) {}
+
+  private final Queue<Entry> entries =
+      new PriorityQueue<>(
+          comparingLong(Entry::round)
+              .thenComparingInt(Entry::backlog)
+              .thenComparingLong(Entry::operation));
+  private final Set<Long> operations = new HashSet<>();
+  private long round;
+
+  /**
+   * One that is here already keeps its place.
+   *
+   * @param backlog the shards of its table that wait on any server, its own included
+   */
+  void add(long operation, int backlog) {
+    if (operations.add(operation)) {
+      entries.add(new Entry(round + backlog, backlog, operation));
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  long removeFirst() {
+    Entry first = entries.remove();
+    round = first.round();
+    operations.remove(first.operation());
+    return first.operation();
+  }
+}
