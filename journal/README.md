@@ -52,6 +52,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The coordinator under 600 and 2,000 servers](coordinator-at-scale.md)
 - [Opens that take long: what the coordinator sends, and when it gives up](coordinator-slow-opens.md)
 - [A burst of splits: admitting operations](coordinator-admission.md)
+- [Tables take turns in the admission of operations](tables-take-turns.md)
 - [The balancer: counts first, and load that lasts](balancer.md)
 - [Splitting and merging unasked](automatic-splits.md)
 - [Draining a server, and restarting every node](drain.md)
@@ -127,6 +128,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 - [Thirty servers, then 120, then 600](scale-steps.md)
 - [A thousand clients follow the shard map](scale-shard-map.md)
+- [One held call for all of a client's tables](one-watch-for-each-client.md)
 - [When every splitter is slow](scale-slow-splitters.md)
 
 ## Tools

@@ -113,11 +113,14 @@ class AdmissionTest {
           long other = cluster.submit(Ask.split("t", "bb"));
           cluster.awaitEnd(other);
           for (long split : flood) {
- cluster.awaitEnd(split);
-}
+            cluster.awaitEnd(split);
+          }
 
           long ended = cluster.operation(other).getEndedMicros();
-          assertThat(flood.stream().filter(it -> cluster.operation(it).getEndedMicros() <= ended).count())
+          assertThat(
+                  flood.stream()
+                      .filter(it -> cluster.operation(it).getEndedMicros() <= ended)
+                      .count())
               .isLessThan(SHARDS / 4);
         });
   }

@@ -120,7 +120,10 @@ final class MapWatches {
       coordinator
           .callAfresh(
               AdminGrpc.getWatchMapsMethod(),
-              () -> copies.incrementAndGet() > 1 ? request.toBuilder().clearWaitMillis().build() : request,
+              () ->
+                  copies.incrementAndGet() > 1
+                      ? request.toBuilder().clearWaitMillis().build()
+                      : request,
               TIMEOUT)
           .whenComplete(
               (reply, failure) -> {

@@ -2,8 +2,8 @@ package io.refloat.client.routing;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.refloat.environment.Environment;
 import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
@@ -65,8 +65,7 @@ final class ShardMapWatcher {
     long askedBelow = listener.nextNumber();
     turns.afterwards(
         () ->
-            MapUpdate.fetch(
-                    request, watches::watch)
+            MapUpdate.fetch(request, watches::watch)
                 .whenComplete((news, failure) -> heard(askedBelow, news, failure)));
   }
 

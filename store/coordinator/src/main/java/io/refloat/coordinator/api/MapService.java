@@ -1,17 +1,17 @@
 package io.refloat.coordinator.api;
 
-import io.refloat.protocol.admin.WatchMapsRequest;
-import io.refloat.protocol.admin.WatchMapsReply;
-import io.refloat.coordinator.shardmap.WatchSessions;
 import com.google.common.primitives.Ints;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.shardmap.ShardMapPublisher;
+import io.refloat.coordinator.shardmap.WatchSessions;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.admin.WatchMapsReply;
+import io.refloat.protocol.admin.WatchMapsRequest;
 import java.util.concurrent.CompletableFuture;
 
 /**

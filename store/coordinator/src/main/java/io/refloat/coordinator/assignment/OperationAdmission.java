@@ -1,16 +1,16 @@
 package io.refloat.coordinator.assignment;
 
-import io.refloat.coordinator.state.TableId;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.Environment;
 import java.time.Duration;

@@ -1,20 +1,20 @@
 package io.refloat.coordinator.shardmap;
 
-import io.refloat.protocol.Callers;
-import com.google.protobuf.ByteString;
-import java.util.Collection;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,8 @@ public final class ShardMapPublisher {
   }
 
   /** Answers when there is news, or with none once {@code until} is complete. */
-  public CompletableFuture<WatchMapReply> watch(WatchMapRequest request, CompletableFuture<?> until) {
+  public CompletableFuture<WatchMapReply> watch(
+      WatchMapRequest request, CompletableFuture<?> until) {
     Optional<WatchMapReply> nextPage = shelf.resume(request.getFrom());
     if (nextPage.isPresent()) {
       return completedFuture(nextPage.get());

@@ -93,7 +93,7 @@ public final class StuckLockDrill implements Drill {
               waiting,
               others.count(),
               seconds(others.p99()),
- seconds(inDrain.p99()),
+              seconds(inDrain.p99()),
               seconds(blackout),
               seconds(drain),
               completed));
@@ -133,7 +133,8 @@ public final class StuckLockDrill implements Drill {
     admin.await(hold);
   }
 
-  private static Duration awaitDrain(DrillRun run, Admin admin, long start) throws InterruptedException {
+  private static Duration awaitDrain(DrillRun run, Admin admin, long start)
+      throws InterruptedException {
     while (Environment.system().since(start).compareTo(LONGEST_DRAIN) < 0) {
       var status = admin.status();
       int left = status.getQueuedOperations() + status.getRunningOperations();

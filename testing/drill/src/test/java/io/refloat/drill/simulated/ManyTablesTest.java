@@ -125,7 +125,9 @@ class ManyTablesTest {
               if (request instanceof WatchMapsRequest || request instanceof WatchMapRequest) {
                 calls++;
               }
-              return this.network.call(to, method, request, timeout).thenApply(User.this::unlessLost);
+              return this.network
+                  .call(to, method, request, timeout)
+                  .thenApply(User.this::unlessLost);
             }
           };
       client =
