@@ -1,5 +1,7 @@
 package io.refloat.protocol;
 
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.ClusterVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -25,7 +27,18 @@ final class CallStreams {
           "refloat.files.Catalog/Heartbeat",
           "refloat.files.Copies/Follow");
 
+  /** Called for every few reads or writes. A node of version 5 has no streams for them. */
+  private static final Set<String> FROM_VERSION_6 =
+      Set.of("refloat.files.Copies/Confirm", "refloat.control.Hosting/Witness");
+
   private CallStreams() {}
+
+  /** Whether a caller uses the stream that a port {@linkplain #mayShare offers}. */
+  static boolean shares(MethodDescriptor<?, ?> method, VersionGate version) {
+    return FROM_VERSION_6.contains(method.getFullMethodName())
+        ? version.allows(ClusterVersion.V6)
+        : mayShare(method);
+  }
 
   /**
    * Only calls that one process makes to another several times a second gain: clients' reads and
@@ -33,7 +46,8 @@ final class CallStreams {
    */
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
-        || CEASELESS.contains(method.getFullMethodName());
+        || CEASELESS.contains(method.getFullMethodName())
+|| FROM_VERSION_6.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

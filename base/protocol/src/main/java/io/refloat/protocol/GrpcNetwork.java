@@ -123,7 +123,7 @@ public final class GrpcNetwork implements Network {
 
   private <Q, R> CompletableFuture<R> send(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    if (!CallStreams.mayShare(method)
+    if (!CallStreams.shares(method, version)
         || !(request instanceof MessageLite)
         || LargeRequestAdmission.isLarge(request)) {
       return callAlone(peer(to), method, request, timeout);
