@@ -1,13 +1,13 @@
 package io.refloat.protocol;
 
-import io.refloat.environment.VersionGate;
-import io.refloat.environment.ClusterVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
@@ -47,7 +47,7 @@ final class CallStreams {
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
         || CEASELESS.contains(method.getFullMethodName())
-|| FROM_VERSION_6.contains(method.getFullMethodName());
+        || FROM_VERSION_6.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

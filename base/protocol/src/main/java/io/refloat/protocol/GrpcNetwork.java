@@ -54,6 +54,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -285,6 +286,11 @@ public final class GrpcNetwork implements Network {
   @Override
   public void keepRelays(List<Address> earlier, Consumer<List<Address>> onChange) {
     paths.keepRelays(earlier, onChange);
+  }
+
+  @Override
+  public Executor afterTurn(Environment environment) {
+    return NetworkTurns::runAfterTurn;
   }
 
   @Override

@@ -4,12 +4,14 @@ import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -47,6 +49,12 @@ public interface Network extends AutoCloseable {
    * has not. Only a process that listens can probe.
    */
   default void probe(Address to, Runnable onEcho) {}
+   * Runs brief tasks that never block. One that a network thread gives it runs on that thread, once
+   * it has read what has arrived. So it wakes nobody, and serves all the requests of that turn.
+   */
+  default Executor afterTurn(Environment environment) {
+    return task -> environment.start("after-turn", task);
+  }
 
   /** Whether a call tells its callee that this process can relay for it. */
   default boolean offersToRelay() {

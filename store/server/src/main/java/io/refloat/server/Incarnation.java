@@ -34,6 +34,7 @@ import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageProbe;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class Incarnation {
     lifetime =
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
+    Executor afterTurn = process.network().afterTurn(process.environment());
     var beat = new GroupCommitTimer(settings.gather(), process.environment());
     log = new WriteAheadLog(writer, beat, settings.timeouts().late(), lifetime);
     var host =
@@ -139,6 +141,7 @@ final class Incarnation {
             process.witnesses()::heardStorage,
             settings.lease(),
             settings.timeouts(),
+            afterTurn,
             lifetime);
     desk =
         new DataService.Desk(

@@ -31,6 +31,7 @@ public final class StorageServer implements AutoCloseable {
   private final Address address;
   private final Thread joiner;
   private final Witnesses witnesses;
+  private final RequestScheduler scheduler;
 
   private StorageServer(ProcessContext process) {
     ServerSettings settings = process.settings();
@@ -38,6 +39,7 @@ public final class StorageServer implements AutoCloseable {
     incarnations = new Incarnations(process);
     ServerMetrics.register(process, incarnations);
     witnesses = process.witnesses();
+    scheduler = process.scheduler();
     var routes = new Routes();
     var time =
         new TimeChecks(process.clock(), witnesses, environment.machine(), settings.timeouts());
@@ -63,7 +65,7 @@ public final class StorageServer implements AutoCloseable {
     BlockCodec.load(); // not in the middle of a recovery
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
-    var scheduler = new RequestScheduler(environment, budget);
+    var scheduler = new RequestScheduler(environment, budget, network.afterTurn(environment));
     var clock = new ServerClock(environment, settings.identity().machine(), settings.timeouts());
     var silence = new SilenceFeed();
     var calls =
@@ -96,6 +98,7 @@ public final class StorageServer implements AutoCloseable {
     joiner.interrupt();
     witnesses.close();
     listener.close();
+    scheduler.close();
   }
 
   private DataService.@Nullable Desk desk() {

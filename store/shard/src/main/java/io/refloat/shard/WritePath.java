@@ -109,7 +109,7 @@ final class WritePath {
           return reader.read(change, expiry, lead, scope);
         };
     if (!scope.mayWait()) {
-      return writeUnderLock(change, underLock);
+      return writeUnderLock(change, underLock, scope);
     }
     CompletableFuture<Outcome> outcome = tryToWrite(change, underLock, scope);
     if (outcome == null && !claims.isClaimed(change.row())) {
@@ -157,7 +157,7 @@ final class WritePath {
   }
 
   private TimestampPicker.@Nullable Lead leadToSearch(Change change) {
-    lockSoon();
+    lock.lock();
     try {
       return timestamps.leadToSearch(change, host.stampMicros());
     } finally {
@@ -172,7 +172,7 @@ final class WritePath {
     scope.checkDeadline();
     scope.allowWaiting(false);
     try {
-      CompletableFuture<Outcome> outcome = writeUnderLock(change, source);
+      CompletableFuture<Outcome> outcome = writeUnderLock(change, source, scope);
       scope.dropResult();
       return outcome;
     } catch (ReadScope.WouldWaitException _) {
@@ -183,8 +183,8 @@ final class WritePath {
     }
   }
 
-  private CompletableFuture<Outcome> writeUnderLock(Change change, Source source) {
-    lockSoon();
+  private CompletableFuture<Outcome> writeUnderLock(Change change, Source source, ReadScope scope) {
+    lockSoon(scope);
     try {
       if (stopped || inFlight.isAbandoned()) {
         return CompletableFuture.completedFuture(new Outcome.NotServing());
@@ -212,13 +212,14 @@ final class WritePath {
    * A change holds the lock for microseconds, and waking a thread takes tens of them. Batches that
    * parked whenever they met at a busy shard would get through a few changes for each wake-up.
    */
-  private void lockSoon() {
+  private void lockSoon(ReadScope scope) {
     for (int spins = 0; spins < SPINS; spins++) {
       if (lock.tryLock()) {
         return;
       }
       Thread.onSpinWait();
     }
+    scope.requireTime();
     lock.lock();
   }
 

@@ -1,20 +1,14 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.WorkerPool;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +24,8 @@ final class DiskThreads implements Executor, AutoCloseable {
 
   private final Environment environment;
   private final String name;
-  private final int maxThreads;
+  private final WorkerPool pool;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALLS);
-
-  // Guarded by this.
-  private final List<Worker> workers = new ArrayList<>();
-  private final Deque<Worker> idle = new ArrayDeque<>();
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
-  private volatile boolean closed;
 
   /** Work that may fail on the disk. */
   interface Work<R> {
@@ -47,39 +35,23 @@ final class DiskThreads implements Executor, AutoCloseable {
   DiskThreads(Environment environment, String name, int maxThreads) {
     this.environment = environment;
     this.name = name;
-    this.maxThreads = maxThreads;
+    this.pool = new WorkerPool(environment, name, maxThreads);
   }
 
-  /**
-   * For callers that bound their own number. Uses the thread that worked last, else starts one, and
-   * only at its limit queues the work.
-   */
+  /** For callers that bound their own number. */
   @Override
   public void execute(Runnable work) {
-    Worker woken;
-    synchronized (this) {
-      if (closed) {
-        throw new RejectedExecutionException();
-      }
-      waiting.add(work);
-      woken = idle.pollFirst();
-      if (woken == null && workers.size() < maxThreads) {
-        workers.add(new Worker());
-      }
-    }
-    if (woken != null) {
-      woken.wake.release();
-    }
+    pool.execute(work);
   }
 
   /** Whether any thread is at work just now. */
-  synchronized boolean isBusy() {
-    return idle.size() < workers.size();
+  boolean isBusy() {
+    return pool.isBusy();
   }
 
   /** Answers a request; or refuses it, if too many are waiting. */
   <R> CompletableFuture<R> answer(Work<R> work) {
-    if (closed || !callPermits.tryAcquire()) {
+    if (pool.isStopped() || !callPermits.tryAcquire()) {
       return CompletableFuture.failedFuture(
           FileNodeErrors.unavailable("the node is overloaded or shutting down"));
     }
@@ -101,51 +73,12 @@ final class DiskThreads implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    List<Worker> all;
-    synchronized (this) {
-      closed = true;
-      waiting.clear();
-      all = List.copyOf(workers);
-    }
-    all.forEach(worker -> worker.thread.interrupt());
-    var ended = all.stream().map(worker -> worker.ended).toArray(CompletableFuture<?>[]::new);
     try {
-      environment.await(CompletableFuture.allOf(ended), LONGEST_CLOSE);
+      environment.await(pool.stop(), LONGEST_CLOSE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {
       log.warn("A {} thread is stuck on the disk", name);
-    }
-  }
-
-  private synchronized @Nullable Runnable nextFor(Worker worker) {
-    Runnable work = waiting.poll();
-    if (work == null) {
-      idle.addFirst(worker);
-    }
-    return work;
-  }
-
-  private final class Worker {
-    final Semaphore wake = new Semaphore(0);
-    final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
-    final Thread thread = environment.startDedicated(name + "-" + workers.size(), this::run);
-
-    private void run() {
-      try {
-        while (!closed) {
-          Runnable work = nextFor(this);
-          if (work == null) {
-            wake.acquire();
-          } else {
-            work.run();
-          }
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      } finally {
-        ended.complete(null);
-      }
     }
   }
 }

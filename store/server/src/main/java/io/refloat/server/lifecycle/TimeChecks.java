@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +25,20 @@ public final class TimeChecks {
   /** Longer than clients usually pause between writes, which no limit on faults tells. */
   private static final long REMEMBERED_FOR = ClockLimits.micros(Duration.ofMinutes(10));
 
+  private static final CompletableFuture<Boolean> YES = completedFuture(true);
+  private static final CompletableFuture<Boolean> NO = completedFuture(false);
+
   /**
    * What a request must wait for.
    *
    * @param before says whether it may touch tables with a limit on age
-   * @param after says whether what it has read may be answered. It may block
+   * @param mayBegin says after that whether it may touch any table
+   * @param after says whether what it has read may be answered
    */
-  public record Check(CompletableFuture<Boolean> before, BooleanSupplier after) {
-    private static final Check NOT_NEEDED = beforehand(completedFuture(false));
-    private static final Check PASSED = beforehand(completedFuture(true));
-
-    private static Check beforehand(CompletableFuture<Boolean> round) {
-      return new Check(round, () -> true);
-    }
-  }
+  public record Check(
+      CompletableFuture<Boolean> before,
+      BooleanSupplier mayBegin,
+      Supplier<CompletableFuture<Boolean>> after) {}
 
   /** How far a client's wall clock was ahead of the cluster's time, when witnesses were asked. */
   private record ClientClock(long client, long leadMicros, boolean wasConfirmed, long notedAt) {}
@@ -65,20 +66,32 @@ public final class TimeChecks {
 
   public Check ofRead(boolean limitsAge) {
     if (!limitsAge) {
-      return Check.NOT_NEEDED;
+      return beforeRead(NO);
     }
     LocalClock.State arrived = clock.anchored().now();
     if (!witnesses.isSettled(arrived)) {
-      return Check.beforehand(witnesses.confirm());
+      return beforeRead(witnesses.confirm());
     }
     CompletableFuture<Boolean> beside =
         witnesses.hearsStorage(arrived) ? null : witnesses.confirm();
     return new Check(
-        completedFuture(true),
-        () ->
-            (witnesses.hasStorageAgreedSince(arrived)
-                    || (beside == null ? witnesses.confirm() : beside).join())
-                && timeLostSince(arrived) <= limits.agreement());
+        YES,
+        () -> true,
+        () -> {
+          CompletableFuture<Boolean> agreed =
+              witnesses.hasStorageAgreedSince(arrived) ? YES : beside;
+          return (agreed != null ? agreed : witnesses.confirm())
+              .thenApply(yes -> yes && timeLostSince(arrived) <= limits.agreement());
+        });
+  }
+
+  private static Check beforeRead(CompletableFuture<Boolean> hasTime) {
+    return new Check(hasTime, () -> true, () -> YES);
+  }
+
+  /** Even a table with no limit on age needs timestamps. */
+  private Check beforeWrite(CompletableFuture<Boolean> hasTime) {
+    return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), () -> YES);
   }
 
   /** A client can make the server ask, but never moves the time by its word alone. */
@@ -94,7 +107,7 @@ public final class TimeChecks {
     // It gains if this clock stands still, and loses for as long as the request is on its way.
     long gained = lead - (known == null ? 0 : known.leadMicros());
     if (!limitsAge && gained <= limits.skew() && !witnesses.isInDoubt()) {
-      return Check.NOT_NEEDED;
+      return beforeWrite(NO);
     }
     if (known != null
         && known.wasConfirmed()
@@ -102,9 +115,9 @@ public final class TimeChecks {
         && gained >= -limits.period()
         && isFromAnotherMachine(request)
         && witnesses.isSettled(arrived)) {
-      return Check.PASSED;
+      return beforeWrite(YES);
     }
-    return Check.beforehand(
+    return beforeWrite(
         witnesses
             .confirm()
             .thenApply(
@@ -117,11 +130,6 @@ public final class TimeChecks {
                           request.getClientId(), found, isConfirmed, arrived.monotonic()));
                   return isConfirmed;
                 }));
-  }
-
-  /** Whether tables with no limit on age may be written. */
-  public boolean mayStamp() {
-    return clock.mayStamp(clock.anchored().now());
   }
 
   /** One that is still there waits for witnesses once more. */

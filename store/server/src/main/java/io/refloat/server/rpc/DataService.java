@@ -26,7 +26,6 @@ import io.refloat.server.rpc.PendingCall.Tickets;
 import io.refloat.server.scheduling.RequestScheduler;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +51,12 @@ public final class DataService {
 
   /** What one incarnation offers to clients. */
   public record Desk(HostedShards shards, WriteHandler writes, ReadHandler reads) {
-    private long tableOf(long shardId) {
+    long tableOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
     }
 
-    private boolean limitsAge(long shardId) {
+    boolean limitsAge(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted != null && hosted.schema().limitsAge();
     }
@@ -166,20 +165,13 @@ public final class DataService {
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();
-    TimeChecks.Check check =
-        request instanceof WriteRequest write
-            ? time.ofWrite(desk.limitsAge(operations), write)
-            : time.ofRead(desk.limitsAge(operations));
-    var runner =
-        new CallRunner<>(operations, call, scheduler, desk::tableOf, check.after(), environment);
-    check
-        .before()
-        .thenAccept(
-            hasTime -> {
-              boolean lacksStamps = request instanceof WriteRequest && !time.mayStamp();
-              LongPredicate lacksTime = shard -> lacksStamps || (!hasTime && desk.limitsAge(shard));
-              scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
-            });
+    Supplier<TimeChecks.Check> checks =
+        () ->
+            request instanceof WriteRequest write
+                ? time.ofWrite(desk.limitsAge(operations), write)
+                : time.ofRead(desk.limitsAge(operations));
+    var runner = new CallRunner<>(operations, call, scheduler, environment);
+    CallContext.onceTimeIsChecked(desk, checks, tickets != null).thenAccept(runner::start);
     return reply;
   }
 

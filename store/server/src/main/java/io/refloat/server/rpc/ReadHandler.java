@@ -1,5 +1,7 @@
 package io.refloat.server.rpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -68,23 +70,38 @@ public final class ReadHandler {
     return horizon == null ? () -> answer : new AfterHorizon<>(answer, horizon);
   }
 
-  /** The answers, which have been read already, if the lease holds from now on. May wait. */
-  private <A> List<A> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf, A notHere) {
-    List<A> answers = read.stream().map(Supplier::get).toList();
-    boolean needsLease = answers.stream().map(refusalOf).anyMatch(ReadHandler::isFinal);
-    return !needsLease || mayAnswer(read) ? answers : Collections.nCopies(answers.size(), notHere);
+  /** The answers, which have been read already, if the lease holds from now on. */
+  private <A> CompletableFuture<List<A>> confirm(
+      List<Supplier<A>> read, Function<A, Refusal> refusalOf, Function<Refusal, A> refused) {
+    List<A> answers = new ArrayList<>(read.size());
+    boolean needsLease = false;
+    for (Supplier<A> answer : read) {
+      answers.add(answer.get());
+      needsLease |= isFinal(refusalOf.apply(answers.getLast()));
+    }
+    if (!needsLease) {
+      return completedFuture(answers);
+    }
+    return mayAnswer(read)
+        .thenApply(
+            may ->
+                may
+                    ? answers
+                    : Collections.nCopies(answers.size(), refused.apply(RequestRefusals.NOT_HERE)));
   }
 
-  private <A> boolean mayAnswer(List<Supplier<A>> read) {
+  private <A> CompletableFuture<Boolean> mayAnswer(List<Supplier<A>> read) {
     var awaited = new ArrayList<CompletableFuture<Boolean>>();
     for (Supplier<A> answer : read) {
       if (answer instanceof AfterHorizon<A> it && !it.durable().getNow(false)) {
         awaited.add(it.durable());
       }
     }
-    return awaited.isEmpty()
-        ? lease.confirm()
-        : lease.confirmByAppend() && awaited.stream().allMatch(CompletableFuture::join);
+    CompletableFuture<Boolean> all = awaited.isEmpty() ? lease.confirm() : lease.confirmByAppend();
+    for (CompletableFuture<Boolean> horizon : awaited) {
+      all = all.thenCompose(yes -> yes ? horizon : completedFuture(false));
+    }
+    return all;
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
@@ -202,8 +219,8 @@ public final class ReadHandler {
     }
 
     @Override
-    public List<Got> finish(List<Supplier<Got>> begun) {
-      return confirm(begun, Got::getRefusal, refused(RequestRefusals.NOT_HERE));
+    public CompletableFuture<List<Got>> finish(List<Supplier<Got>> begun) {
+      return confirm(begun, Got::getRefusal, this::refused);
     }
 
     @Override
@@ -245,6 +262,11 @@ public final class ReadHandler {
     }
 
     @Override
+    public boolean isSmall() {
+      return request.getMaxRows() > 0 && request.getMaxRows() + parts() <= MOST_IN_A_SMALL_CALL;
+    }
+
+    @Override
     public boolean goesFirst() {
       return request.getFollowsShortPage();
     }
@@ -255,8 +277,8 @@ public final class ReadHandler {
     }
 
     @Override
-    public List<ScanReply> finish(List<Supplier<ScanReply>> begun) {
-      return confirm(begun, ScanReply::getRefusal, refuse(RequestRefusals.NOT_HERE));
+    public CompletableFuture<List<ScanReply>> finish(List<Supplier<ScanReply>> begun) {
+      return confirm(begun, ScanReply::getRefusal, this::refused);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.shard.file.ReadScope;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the call's reply
  */
 interface RowOperations<A, R> {
+  /** Of items and their parts, or of a page's rows. */
+  int MOST_IN_A_SMALL_CALL = 128;
+
   /**
    * What scheduling needs to know of an item.
    *
@@ -30,6 +34,11 @@ interface RowOperations<A, R> {
 
   Item item(int index);
 
+  /** Whether it is likely to take less time than handing it to another thread would. */
+  default boolean isSmall() {
+    return count() + parts() <= MOST_IN_A_SMALL_CALL;
+  }
+
   /** Whether it goes on with work that has already waited its turn. */
   default boolean goesFirst() {
     return false;
@@ -43,8 +52,11 @@ interface RowOperations<A, R> {
    */
   Supplier<A> begin(int index, ReadScope scope);
 
-  /** Waits for the log or the lease, whichever items that have begun need before they are told. */
-  List<A> finish(List<Supplier<A>> begun);
+  /**
+   * Gives the answers of items that have begun, once the log or the lease allows it. Never blocks,
+   * and completes on a thread that must not be blocked.
+   */
+  CompletableFuture<List<A>> finish(List<Supplier<A>> begun);
 
   A refused(Refusal refusal);
 

@@ -1,5 +1,6 @@
 package io.refloat.server.rpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.refloat.protocol.LingerPolicy;
@@ -27,8 +28,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write path. A request's thread gives each change to its shard, which queues an edit for the
- * log; commits them together; and waits until the log has made each durable and applied it.
+ * The write path. A request gives each change to its shard, which queues an edit for the log, and
+ * commits them together. The log's step answers it, when it has applied the last of them.
  */
 public final class WriteHandler {
   private final HostedShards shards;
@@ -189,10 +190,35 @@ public final class WriteHandler {
     }
 
     @Override
-    public List<Outcome> finish(List<Supplier<Outcome>> begun) {
-      commit(request);
+    public boolean isSmall() {
+      return RowOperations.super.isSmall()
+          && request.getSerializedSize() <= ReadScope.MOST_BRIEF_BYTES;
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> finish(List<Supplier<Outcome>> begun) {
       // A replaced server may not have heard of a new family, so its verdict needs the lease.
-      boolean replaced = begun.stream().anyMatch(Begun::isInvalid) && !lease.confirm();
+      CompletableFuture<Boolean> isOwner =
+          begun.stream().anyMatch(Begun::isInvalid) ? lease.confirm() : completedFuture(true);
+      var decided = new CompletableFuture<Boolean>();
+      completeOnceDecided(begun, decided);
+      commit(request);
+      return decided.thenCombine(isOwner, (_, owner) -> outcomesOf(begun, !owner));
+    }
+
+    /** From the last, since edits are applied in order, and so one wait is usually enough. */
+    private static void completeOnceDecided(
+        List<Supplier<Outcome>> attempts, CompletableFuture<Boolean> decided) {
+      for (int i = attempts.size() - 1; i >= 0; i--) {
+        if (attempts.get(i) instanceof Begun last && !last.outcome().isDone()) {
+          last.outcome().thenRun(() -> completeOnceDecided(attempts, decided));
+          return;
+        }
+      }
+      decided.complete(true);
+    }
+
+    private List<Outcome> outcomesOf(List<Supplier<Outcome>> begun, boolean replaced) {
       var outcomes = new ArrayList<Outcome>(begun.size());
       for (Supplier<Outcome> attempt : begun) {
         outcomes.add(

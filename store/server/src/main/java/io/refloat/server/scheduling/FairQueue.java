@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ final class FairQueue {
   /** Work in two parts, of which only the first needs a slot. */
   interface Task {
     /**
-     * Runs in a slot, and returns what is left to do without one.
+     * Runs in a slot, and returns what is left to do without one, which must be brief.
      *
      * @param queued whether it had to wait for the slot
      */
@@ -47,9 +48,8 @@ final class FairQueue {
     }
   }
 
-  private final String name;
   private final Environment environment;
-  private final boolean computes;
+  private final Executor threads;
   private final Metrics.Timer waits;
 
   // Guarded by this. The table that was served longest ago comes first.
@@ -59,15 +59,11 @@ final class FairQueue {
   private int waiting;
   private long submitted;
 
-  /**
-   * @param computes whether tasks keep a processor busy. A backlog of those is worked off by
-   *     dedicated threads: cheap ones are never preempted, and would keep every other from running.
-   */
-  FairQueue(String name, Environment environment, int slots, boolean computes) {
-    this.name = name;
+  /** {@code threads} must have one for each slot. */
+  FairQueue(String name, Environment environment, int slots, Executor threads) {
     this.environment = environment;
     this.slots = slots;
-    this.computes = computes;
+    this.threads = threads;
     Metrics metrics = environment.metrics();
     waits =
         metrics.timer(
@@ -89,7 +85,24 @@ final class FairQueue {
       }
       take(table);
     }
-    environment.start(name, () -> runAlone(entry, false));
+    threads.execute(() -> workOff(entry, false));
+  }
+
+  /** Runs the task on the calling thread, unless it would have to wait for a slot. */
+  boolean tryHere(long tableId, Task task) {
+    Table table;
+    synchronized (this) {
+      table = tables.containsKey(tableId) ? tables.get(tableId) : new Table(tableId);
+      if (!table.waiting.isEmpty() || !hasSlotFor(table)) {
+        return false;
+      }
+      take(table);
+    }
+    waits.recordNanos(0);
+    Runnable rest = runInSlot(table, task, false);
+    takeWhatFits().forEach(this::startQueued);
+    rest.run();
+    return true;
   }
 
   /** Tasks that are running beyond the new number end in their own time. */
@@ -110,36 +123,31 @@ final class FairQueue {
   }
 
   private void startQueued(Waiting entry) {
-    if (computes) {
-      environment.startDedicated(name, () -> workOffBacklog(entry));
-    } else {
-      environment.start(name, () -> runAlone(entry, true));
-    }
+    threads.execute(() -> workOff(entry, true));
   }
 
-  private void runAlone(Waiting entry, boolean queued) {
-    Runnable rest;
-    try {
-      rest = runInSlot(entry, queued);
-    } finally {
-      takeWhatFits().forEach(this::startQueued);
-    }
-    rest.run();
-  }
-
-  private void workOffBacklog(Waiting first) {
+  /** Goes on with whatever is due next, so that a backlog wakes no thread. */
+  private void workOff(Waiting first, boolean firstQueued) {
+    boolean queued = firstQueued;
     for (List<Waiting> due = List.of(first); !due.isEmpty(); due = takeWhatFits()) {
-      due.stream().skip(1).forEach(this::startQueued);
-      environment.start(name, runInSlot(due.getFirst(), true));
+      due.subList(1, due.size()).forEach(this::startQueued);
+      Waiting entry = due.getFirst();
+      waits.record(environment.since(entry.sinceNanos()));
+      runInSlot(entry.table(), entry.task(), queued).run();
+      queued = true;
     }
   }
 
-  private Runnable runInSlot(Waiting entry, boolean queued) {
-    waits.record(environment.since(entry.sinceNanos()));
+  private Runnable runInSlot(Table table, Task task, boolean queued) {
+    Runnable rest = null;
     try {
-      return entry.task().run(queued);
+      rest = task.run(queued);
+      return rest;
     } finally {
-      giveBack(entry.table());
+      giveBack(table);
+      if (rest == null) {
+        takeWhatFits().forEach(this::startQueued);
+      }
     }
   }
 

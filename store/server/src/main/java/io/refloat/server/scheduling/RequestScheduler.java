@@ -2,6 +2,7 @@ package io.refloat.server.scheduling;
 
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
+import io.refloat.environment.WorkerPool;
 import io.refloat.protocol.Limits;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.budget.MemoryBudget.Reservation;
@@ -9,6 +10,8 @@ import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Recovery, flushes and compactions never queue here. They come first for storage because the
  * requests that wait for it are limited in number, and further limited during a recovery.
  */
-public final class RequestScheduler {
+public final class RequestScheduler implements AutoCloseable {
   /** For a shard that is not here, whose requests are about to be refused. */
   public static final long NO_TABLE = 0;
 
@@ -50,6 +53,8 @@ public final class RequestScheduler {
 
   private final Environment environment;
   private final MemoryBudget budget;
+  private final WorkerPool workers;
+  private final TurnBudget turns;
   private final FairQueue processors;
   private final FairQueue storage;
 
@@ -68,11 +73,26 @@ public final class RequestScheduler {
   private boolean shared;
   private boolean hasOversizedCall;
 
-  public RequestScheduler(Environment environment, MemoryBudget budget) {
+  /**
+   * Starts no thread yet.
+   *
+   * @param afterTurn as {@code Network.afterTurn} gives it
+   */
+  public RequestScheduler(Environment environment, MemoryBudget budget, Executor afterTurn) {
     this.environment = environment;
     this.budget = budget;
-    processors = new FairQueue("processor", environment, processorSlots(false), true);
-    storage = new FairQueue("storage", environment, storageSlots(), false);
+    turns = new TurnBudget(environment, afterTurn);
+    // Dedicated, since cheap threads are never preempted, and would keep every other from running.
+    workers = new WorkerPool(environment, "processor", processorSlots(false));
+    processors = new FairQueue("processor", environment, processorSlots(false), this::offload);
+    storage =
+        new FairQueue(
+            "storage", environment, storageSlots(), work -> environment.start("storage", work));
+  }
+
+  @Override
+  public void close() {
+    workers.stop();
   }
 
   /**
@@ -147,6 +167,25 @@ public final class RequestScheduler {
   /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
   public void compute(long table, long dueNanos, Supplier<Runnable> work) {
     processors.submit(table, dueNanos, _ -> work.get());
+  }
+
+  /** The same on the calling thread, if it has the time, and the table's turn is now. */
+  public boolean tryToComputeHere(long table, Supplier<Runnable> work) {
+    long start = environment.nanos();
+    if (!turns.hasTimeLeft() || !processors.tryHere(table, _ -> work.get())) {
+      return false;
+    }
+    turns.chargeSince(start);
+    return true;
+  }
+
+  /** Takes work that has had its turn off the calling thread. It must never wait. */
+  public void offload(Runnable work) {
+    try {
+      workers.execute(work);
+    } catch (RejectedExecutionException _) {
+      // The server has closed, and its calls with it.
+    }
   }
 
   /**

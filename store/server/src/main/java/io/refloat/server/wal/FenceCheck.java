@@ -8,6 +8,7 @@ import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class FenceCheck {
   private final Supplier<StorageSpace> space;
   private final Consumer<ClockReading> clocks;
   private final Duration patience;
+  private final Executor afterTurn;
   private final Lifetime lifetime;
 
   // Guarded by this.
@@ -38,7 +40,9 @@ final class FenceCheck {
       Supplier<StorageSpace> space,
       Consumer<ClockReading> clocks,
       Duration patience,
+      Executor afterTurn,
       Lifetime lifetime) {
+    this.afterTurn = afterTurn;
     this.log = log;
     this.space = space;
     this.clocks = clocks;
@@ -48,16 +52,17 @@ final class FenceCheck {
 
   /** True if no fence had finished at some moment after this call began. Never blocks. */
   CompletableFuture<Boolean> fresh() {
-    var first = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> round;
     synchronized (this) {
+      round = next == null ? new CompletableFuture<>() : next;
+      next = round;
       if (underWay) {
-        next = next == null ? first : next;
-        return next;
+        return round;
       }
       underWay = true;
     }
-    begin(first);
-    return first;
+    afterTurn.execute(this::beginNext);
+    return round;
   }
 
   /** For a read that an append confirms. These answers need no disk, and so come first. */
@@ -73,8 +78,8 @@ final class FenceCheck {
     unfenced
         .whenComplete((_, _) -> late.cancel())
         .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append())
-        .thenAccept(round::complete)
-        .thenRun(this::beginNext);
+        .whenComplete((_, _) -> beginNext())
+        .thenAccept(round::complete);
   }
 
   /** The same by an append, which also takes the edits that are queued. */

@@ -5,6 +5,8 @@ import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,34 +33,35 @@ public final class ReadLease {
       Consumer<ClockReading> clocks,
       Duration length,
       Timeouts timeouts,
+      Executor afterTurn,
       Lifetime lifetime) {
     this.log = log;
-    this.confirmations = new FenceCheck(log, space, clocks, timeouts.lag(), lifetime);
+    this.confirmations = new FenceCheck(log, space, clocks, timeouts.lag(), afterTurn, lifetime);
     this.lifetime = lifetime;
     this.lengthNanos = length.toNanos();
   }
 
   /**
-   * Whether what the caller has <em>already</em> read may be given to a client. Waits for storage
-   * unless a lease is running.
+   * Whether what the caller has <em>already</em> read may be given to a client. Asks storage unless
+   * a lease is running. Never blocks.
    */
-  public boolean confirm() {
+  public CompletableFuture<Boolean> confirm() {
     if (lengthNanos == 0) {
-      return confirmations.fresh().join();
+      return confirmations.fresh();
     }
     long age = log.nanosSinceProven();
     if (age >= lengthNanos) {
-      return log.commitFresh().join();
+      return log.commitFresh();
     }
     if (age >= lengthNanos / 4 * 3 && !log.isAppending()) {
       log.commitFresh(); // so that a steady stream of reads never has to wait
     }
-    return !lifetime.isOver();
+    return CompletableFuture.completedFuture(!lifetime.isOver());
   }
 
   /** The same for a read that has queued an edit, so that one trip to storage serves for both. */
-  public boolean confirmByAppend() {
+  public CompletableFuture<Boolean> confirmByAppend() {
     confirmations.askForClocks();
-    return confirmations.append().join();
+    return confirmations.append();
   }
 }

@@ -35,13 +35,12 @@ class CallRunnerTest {
     var terms =
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
     var call = new PendingCall<>(gets, terms, environment, reply);
-    var scheduler = new RequestScheduler(environment, budget);
+    var scheduler = new RequestScheduler(environment, budget, Runnable::run);
 
     // An older read, so that these cannot overdraw.
     try (var _ = budget.reserve(MemoryBudget.Use.LARGE_READ, 1)) {
-      new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
-          .beginFromMemory(_ -> false)
-          .run();
+      new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
+      gets.firstTurnEnded.join();
     }
 
     assertThat(gets.triedFromMemory).isEqualTo(1);
@@ -56,7 +55,7 @@ class CallRunnerTest {
     var gets =
         new GetsThatStopHalfway(Waste.REFUSED) {
           @Override
-          public List<Boolean> finish(List<Supplier<Boolean>> begun) {
+          public CompletableFuture<List<Boolean>> finish(List<Supplier<Boolean>> begun) {
             throw new IllegalStateException("a bug");
           }
         };
@@ -66,11 +65,9 @@ class CallRunnerTest {
         new PendingCall.Terms<List<Boolean>>(
             null, Progress::newBuilder, () -> false, () -> released.complete(true));
     var call = new PendingCall<>(gets, terms, environment, reply);
-    var scheduler = new RequestScheduler(environment, budget);
+    var scheduler = new RequestScheduler(environment, budget, Runnable::run);
 
-    new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
-        .beginFromMemory(_ -> false)
-        .run();
+    new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
 
     assertThat(reply.join()).hasSize(GETS).containsOnly(false);
     reply.sent().complete(true);
@@ -93,11 +90,10 @@ class CallRunnerTest {
         new PendingCall.Terms<List<Boolean>>(
             null, Progress::newBuilder, () -> false, () -> released.complete(true));
     var call = new PendingCall<>(gets, terms, environment, reply);
-    var scheduler = new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20));
+    var scheduler =
+        new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20), Runnable::run);
 
-    new CallRunner<>(gets, call, scheduler, _ -> 1, () -> true, environment)
-        .beginFromMemory(_ -> false)
-        .run();
+    new CallRunner<>(gets, call, scheduler, environment).start(_ -> 1);
 
     assertThat(reply)
         .failsWithin(Duration.ofMinutes(1))
@@ -145,10 +141,8 @@ class CallRunnerTest {
     var terms =
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
     var call = new PendingCall<>(items, terms, node, reply);
-    var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20));
-    new CallRunner<>(items, call, scheduler, _ -> 1, () -> true, node)
-        .beginFromMemory(_ -> false)
-        .run();
+    var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
+    new CallRunner<>(items, call, scheduler, node).start(_ -> 1);
     return reply.get();
   }
 
@@ -194,6 +188,7 @@ class CallRunnerTest {
   /** From memory, each does much work, and then is refused or must wait. */
   private static class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
     private final Waste waste;
+    final CompletableFuture<Boolean> firstTurnEnded = new CompletableFuture<>();
     int triedFromMemory;
 
     GetsThatStopHalfway(Waste waste) {
@@ -202,7 +197,9 @@ class CallRunnerTest {
 
     @Override
     public Supplier<Boolean> begin(int index, ReadScope scope) {
-      if (!scope.mayWait()) {
+      if (scope.mayWait()) {
+        firstTurnEnded.complete(true);
+      } else {
         triedFromMemory++;
         scope.chargeResult(waste == Waste.DEAD_CELLS ? 0 : 4 << 20);
         switch (waste) {
@@ -220,6 +217,11 @@ class CallRunnerTest {
     }
 
     @Override
+    public boolean isSmall() {
+      return false;
+    }
+
+    @Override
     public long parts() {
       return 0;
     }
@@ -230,8 +232,8 @@ class CallRunnerTest {
     }
 
     @Override
-    public List<Boolean> finish(List<Supplier<Boolean>> begun) {
-      return begun.stream().map(Supplier::get).toList();
+    public CompletableFuture<List<Boolean>> finish(List<Supplier<Boolean>> begun) {
+      return CompletableFuture.completedFuture(begun.stream().map(Supplier::get).toList());
     }
 
     @Override

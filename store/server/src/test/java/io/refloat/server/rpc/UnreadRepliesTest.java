@@ -15,6 +15,7 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,8 @@ class UnreadRepliesTest {
         1,
         simulation -> {
           Environment server = simulation.driver();
-          var scheduler = new RequestScheduler(server, new MemoryBudget(server, 32 << 20));
+          var scheduler =
+              new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
           for (int call = 0; call < unread; call++) {
             read(server, scheduler);
             server.sleep(ofMillis(10));
@@ -58,8 +60,8 @@ class UnreadRepliesTest {
             null, Progress::newBuilder, scheduler::areReadsWaitingForMemory, () -> {});
     var get = new LargeGet();
     var call = new PendingCall<>(get, terms, server, reply);
-    var runner = new CallRunner<>(get, call, scheduler, _ -> 1, () -> true, server);
-    scheduler.compute(1, runner.dueNanos(), () -> runner.beginFromMemory(_ -> false));
+    var runner = new CallRunner<>(get, call, scheduler, server);
+    runner.start(_ -> 1);
     return reply;
   }
 
@@ -86,8 +88,8 @@ class UnreadRepliesTest {
     }
 
     @Override
-    public List<Boolean> finish(List<Supplier<Boolean>> begun) {
-      return begun.stream().map(Supplier::get).toList();
+    public CompletableFuture<List<Boolean>> finish(List<Supplier<Boolean>> begun) {
+      return CompletableFuture.completedFuture(begun.stream().map(Supplier::get).toList());
     }
 
     @Override

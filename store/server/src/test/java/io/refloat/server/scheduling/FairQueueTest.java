@@ -17,7 +17,7 @@ class FairQueueTest {
         1,
         simulation -> {
           SimulatedNode node = simulation.node("server");
-          var queue = new FairQueue("test", node, 0, false);
+          var queue = new FairQueue("test", node, 0, work -> node.start("test", work));
           var served = new ArrayList<String>();
           long now = node.nanos();
           for (String task : List.of("9a", "3b", "9c", "1d", "3e")) {
@@ -43,7 +43,12 @@ class FairQueueTest {
     Simulation.run(
         1,
         simulation -> {
-          var queue = new FairQueue("storage", simulation.driver(), 16, false);
+          var queue =
+              new FairQueue(
+                  "storage",
+                  simulation.driver(),
+                  16,
+                  work -> simulation.driver().start("test", work));
           var never = new CompletableFuture<Runnable>();
           for (int i = 0; i < 8; i++) {
             queue.submit(1, 0, _ -> never.join());

@@ -44,6 +44,9 @@ public final class ReadScope {
   /** Enough for a block of each file. Past that a read holds one block at a time, as a get does. */
   private static final long MOST_PINNED_CELL_BYTES = 2 << 20;
 
+  /** Of results, as they are charged, in work that is {@link #brief}. */
+  public static final long MOST_BRIEF_BYTES = 256 << 10;
+
   private record Place(StoragePath file, long offset) {}
 
   private final MemoryMeter meter;
@@ -53,6 +56,9 @@ public final class ReadScope {
 
   // The reading thread's own.
   private long moves;
+  private long briefMoves = Long.MAX_VALUE;
+  private long briefBytes = Long.MAX_VALUE;
+  private boolean wasNotBrief;
   private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
@@ -71,6 +77,30 @@ public final class ReadScope {
   /** For a read from memory alone. */
   public static ReadScope immediate(MemoryMeter meter) {
     return new ReadScope(meter, false);
+  }
+
+  /**
+   * For a network thread, which has made so many moves and copied so much already. It also gives up
+   * after about a millisecond's work, or at a lock that is taken.
+   */
+  public static ReadScope brief(MemoryMeter meter, long movesBefore, long bytesBefore) {
+    ReadScope scope = immediate(meter);
+    scope.briefMoves = MOVES_BETWEEN_PAUSES - movesBefore;
+    scope.briefBytes = MOST_BRIEF_BYTES - bytesBefore;
+    return scope;
+  }
+
+  /** Ends work that must be brief, and is about to take longer. */
+  public void requireTime() {
+    if (briefMoves != Long.MAX_VALUE) {
+      wasNotBrief = true;
+      throw new WouldWaitException();
+    }
+  }
+
+  /** Whether it gave up only because it had to be brief. */
+  public boolean wasNotBrief() {
+    return wasNotBrief;
   }
 
   /** For a read that has a thread to itself. */
@@ -133,6 +163,9 @@ public final class ReadScope {
   /** Counts the work of passing cells, live or dead, so that no read keeps a processor for long. */
   public void noteMoves(long more) {
     moves += more;
+    if (moves > briefMoves) {
+      requireTime();
+    }
     if (moves >= (mayWait ? MOVES_BETWEEN_PAUSES : MOST_MOVES_AT_ONCE)) {
       requireMayWait();
       moves = 0;
@@ -175,6 +208,10 @@ public final class ReadScope {
 
   /** Counts a cell that is about to be copied into the result. */
   public void chargeResult(long bytes) {
+    briefBytes -= bytes;
+    if (briefBytes < 0) {
+      requireTime();
+    }
     charge(bytes);
     synchronized (this) {
       resultBytes += bytes;
