@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 public interface LogWriter extends AutoCloseable {
   int MAX_ENTRY_BYTES = 32 << 20;
 
+  /** A few unacknowledged entries with fewer bytes than this never make an append block. */
+  int UNBLOCKED_BYTES = 12 << 20;
+
   /**
    * Appends an entry, which may be empty and must not be changed afterwards. Blocks only while too
    * many bytes are unacknowledged. Entries sent close together share a sync.

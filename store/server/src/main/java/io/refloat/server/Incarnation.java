@@ -68,7 +68,7 @@ final class Incarnation {
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
     Executor afterTurn = process.network().afterTurn(process.environment());
     var beat = new GroupCommitTimer(settings.gather(), process.environment());
-    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), lifetime);
+    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), afterTurn, lifetime);
     var host =
         new HostingContext(
             lifetime,

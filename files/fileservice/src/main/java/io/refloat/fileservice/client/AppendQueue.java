@@ -14,8 +14,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's unacknowledged entries, in order. Any thread adds. One thread, the sender, does all else,
- * so futures complete in order.
+ * A log's unacknowledged entries, in order. Any thread adds. The writer's step does all else, so
+ * futures complete in order.
  */
 final class AppendQueue {
   static final int MAX_BYTES = 16 << 20;
@@ -124,19 +124,21 @@ final class AppendQueue {
       return;
     }
     acknowledged = end;
-    long freed = 0;
-    for (long number = first; number < end; number++) {
-      Entry entry = sent.removeFirst();
-      freed += entry.weight();
-      entry.number.complete(number);
-    }
+    var stored = new ArrayList<Entry>();
     lock.lock();
     try {
-      bytes -= freed;
-      sentBytes -= freed;
+      while (stored.size() < end - first) {
+        stored.add(sent.removeFirst());
+        bytes -= stored.getLast().weight();
+        sentBytes -= stored.getLast().weight();
+      }
       room.signalAll();
     } finally {
       lock.unlock();
+    }
+    // Last, so that whoever hears of it finds the room.
+    for (int i = 0; i < stored.size(); i++) {
+      stored.get(i).number.complete(first + i);
     }
   }
 

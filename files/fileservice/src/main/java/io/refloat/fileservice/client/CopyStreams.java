@@ -3,7 +3,6 @@ package io.refloat.fileservice.client;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
-import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
@@ -24,7 +23,7 @@ final class CopyStreams implements CopyStream.Observer {
   private final Environment environment;
   private final PeerHealth health;
   private final OpenSegment segment;
-  private final Signal news;
+  private final Runnable news;
   private final List<CopyStream> streams = new CopyOnWriteArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private FrameRange sent = FrameRange.EMPTY;
@@ -51,7 +50,7 @@ final class CopyStreams implements CopyStream.Observer {
     }
   }
 
-  CopyStreams(NodeDirectory nodes, OpenSegment segment, Signal news) {
+  CopyStreams(NodeDirectory nodes, OpenSegment segment, Runnable news) {
     this.environment = nodes.environment();
     this.health = nodes.health();
     this.segment = segment;
@@ -202,13 +201,13 @@ final class CopyStreams implements CopyStream.Observer {
       allSynced &= stream.has(before.getSynced() + 1, true);
     }
     if (allWrote || allSynced) {
-      news.raise();
+      news.run();
     }
   }
 
   @Override
   public void closed() {
-    news.raise();
+    news.run();
   }
 
   /** Only of three copies, among which the second is the median. */

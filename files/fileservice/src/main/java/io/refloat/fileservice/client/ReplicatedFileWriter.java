@@ -115,7 +115,9 @@ final class ReplicatedFileWriter implements FileWriter {
     if (streams == null) {
       streams =
           new CopyStreams(
-              nodes, retries.call(() -> maker.create(CopyMaker.Purpose.FILE, node -> true)), news);
+              nodes,
+              retries.call(() -> maker.create(CopyMaker.Purpose.FILE, node -> true)),
+              news::raise);
     }
     var blocks = new ArrayList<ByteBuffer>();
     for (int at = 0; at < batch.position(); at += BLOCK_BYTES) {

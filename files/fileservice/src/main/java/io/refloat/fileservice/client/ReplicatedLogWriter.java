@@ -2,7 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.Signal;
+import io.refloat.environment.SerialTask;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
@@ -16,7 +16,6 @@ import io.refloat.storage.StorageException.Reason;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -29,8 +28,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A log's writer. Its one thread sends batches to every copy of the current segment, acknowledges
- * what all have synced, and moves to a spare when a copy lags or fails or the segment is full.
+ * A log's writer. Its {@link #step} sends batches to every copy of the current segment,
+ * acknowledges what all have synced, and moves to a spare when a copy lags or fails or the segment
+ * is full. It has no thread: a step runs on whichever network thread has brought an entry or an
+ * answer.
  *
  * <p>A segment always begins with the first entry that is unacknowledged, and nothing is
  * acknowledged from a segment once it is left. So wherever a fence cuts each segment, the chain has
@@ -56,18 +57,17 @@ final class ReplicatedLogWriter implements LogWriter {
   private final LogRef self;
   private final Duration stallLimit;
   private final AppendQueue queue = new AppendQueue();
-  private final Signal news;
+  private final SerialTask steps;
   private final SpareSegments spares;
   private final SegmentAllocator keeper;
   private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
-  private final Thread sender;
 
   /** Null once it has been left: the writer seals it then, and no fence need ask its copies. */
   private volatile @Nullable OpenSegment lastAcknowledgedIn;
 
-  // The sender's own.
+  // The step's own.
   private @Nullable CopyStreams current;
   private @Nullable Claim claim;
   private List<FileNodeInfo> culprits = List.of();
@@ -86,11 +86,10 @@ final class ReplicatedLogWriter implements LogWriter {
     this.names = names;
     this.self = self;
     this.stallLimit = stallLimit;
-    this.news = new Signal(environment);
+    this.steps = new SerialTask(nodes.network().afterTurn(environment), this::stepOrEnd);
     this.spares = new SpareSegments(nodes);
-    this.keeper = new SegmentAllocator(nodes, names, self, spares, news, this::fail);
+    this.keeper = new SegmentAllocator(nodes, names, self, spares, steps::schedule, this::fail);
     keeper.start();
-    this.sender = environment.startDedicated("writer of " + self, this::run);
   }
 
   @Override
@@ -98,8 +97,8 @@ final class ReplicatedLogWriter implements LogWriter {
     if (entry.length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException("a log entry has at most " + MAX_ENTRY_BYTES + " bytes");
     }
-    CompletableFuture<Long> number = queue.add(entry, !isSender());
-    news.raise();
+    CompletableFuture<Long> number = queue.add(entry, !steps.isRunningHere());
+    steps.schedule();
     return number;
   }
 
@@ -153,7 +152,7 @@ final class ReplicatedLogWriter implements LogWriter {
   public void close() {
     fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has been closed"));
     try {
-      if (!isSender()) {
+      if (!steps.isRunningHere()) {
         environment.await(ended, nodes.timeouts().stall());
       }
     } catch (InterruptedException e) {
@@ -173,25 +172,27 @@ final class ReplicatedLogWriter implements LogWriter {
     return ended;
   }
 
-  private boolean isSender() {
-    return Thread.currentThread().equals(sender);
-  }
-
   private void fail(StorageException why) {
     failure.compareAndSet(null, why);
-    news.raise();
+    steps.schedule();
   }
 
-  private void run() {
+  private void stepOrEnd() {
     try {
-      while (failure.get() == null) {
+      if (failure.get() == null) {
         step();
       }
-    } catch (InterruptedException | RuntimeException | Error e) {
+    } catch (RuntimeException | Error e) {
       log.error("The writer of {} has stopped", self, e);
       fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has stopped", e));
     }
-    queue.fail(Objects.requireNonNull(failure.get()));
+    if (failure.get() instanceof StorageException why && !ended.isDone()) {
+      end(why);
+    }
+  }
+
+  private void end(StorageException why) {
+    queue.fail(why);
     leave();
     if (claim != null) {
       keeper.seal(claim.spare, FrameRange.EMPTY);
@@ -200,7 +201,7 @@ final class ReplicatedLogWriter implements LogWriter {
     ended.complete(null);
   }
 
-  private void step() throws InterruptedException {
+  private void step() {
     if (current != null) {
       acknowledge(current);
     }
@@ -223,17 +224,16 @@ final class ReplicatedLogWriter implements LogWriter {
     if (busy || (current != null && current.hasNewsForFollowers())) {
       keepTicking();
     }
-    news.await();
   }
 
-  /** One alarm a tick. A timed wait would set one, and wake its thread, for every batch. */
+  /** One alarm a tick, and not one for every batch. */
   private void keepTicking() {
     if (!ticking.getAndSet(true)) {
       environment.after(
           nodes.timeouts().lagCheck(),
           () -> {
             ticking.set(false);
-            news.raise();
+            steps.schedule();
           });
     }
   }
@@ -314,13 +314,13 @@ final class ReplicatedLogWriter implements LogWriter {
   private void moveTo(OpenSegment spare) {
     if (spare.unused()) {
       claim = new Claim(spare, keeper.claim(spare));
-      claim.granted.whenComplete((_, _) -> news.raise());
+      claim.granted.whenComplete((_, _) -> steps.schedule());
       keeper.wake();
       return;
     }
     leave();
     culprits = List.of();
-    current = new CopyStreams(nodes, spare, news);
+    current = new CopyStreams(nodes, spare, steps::schedule);
     keeper.wake();
   }
 

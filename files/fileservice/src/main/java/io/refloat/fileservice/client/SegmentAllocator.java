@@ -39,7 +39,7 @@ final class SegmentAllocator {
   private final LogRef owner;
   private final SpareSegments spares;
   private final Signal work;
-  private final Signal spareAdded;
+  private final Runnable spareAdded;
   private final Consumer<StorageException> onFenced;
 
   /** Bounded by the spares that were registered while the catalog answered. */
@@ -55,7 +55,7 @@ final class SegmentAllocator {
       NamespaceClient names,
       LogRef owner,
       SpareSegments spares,
-      Signal spareAdded,
+      Runnable spareAdded,
       Consumer<StorageException> onFenced) {
     this.environment = nodes.environment();
     this.nodes = nodes;
@@ -206,7 +206,7 @@ final class SegmentAllocator {
     unregistered = null;
     if (registered) {
       spares.add(made.need, made.segment);
-      spareAdded.raise();
+      spareAdded.run();
     }
   }
 

@@ -111,7 +111,8 @@ public final class Lifetime {
     }
   }
 
-  private void runAtEnd(Runnable action) {
+  /** Runs {@code action}, which must not block, as soon as the lifetime is over. */
+  public void runAtEnd(Runnable action) {
     synchronized (this) {
       if (!isOver()) {
         atEnd.add(action);

@@ -2,7 +2,7 @@ package io.refloat.server.wal;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import io.refloat.environment.Signal;
+import io.refloat.environment.SerialTask;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.Edit;
@@ -12,19 +12,21 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit. Edits of all shards join one queue, and one thread sends what has gathered there as
- * soon as few enough appends are outstanding: at once when the server is idle, and in ever larger
- * entries as it gets busier. Small writes from many clients also wait for the {@link
- * GroupCommitTimer}. The thread that hears that an entry is durable applies its edits. The first
- * append that fails ends the incarnation.
+ * Group commit. Edits of all shards join one queue, and a {@link #step} sends what has gathered
+ * there as soon as few enough appends are outstanding: at once when the server is idle, and in ever
+ * larger entries as it gets busier. Small writes from many clients also wait for the {@link
+ * GroupCommitTimer}. The step also applies each entry that has become durable, which answers its
+ * requests. It runs on the network thread that has brought the news. The first append that fails
+ * ends the incarnation.
  *
  * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
  * queues here are bounded by the requests in flight, each of which waits for its edits.
@@ -49,42 +51,47 @@ public final class WriteAheadLog {
   private final Duration probeEvery;
   private final Lifetime lifetime;
   private final Environment environment;
-  private final Signal work;
+  private final SerialTask steps;
   private final Metrics.Timer appendTimes;
   private final Metrics.Counter appendedBytes;
   private final Queue<Edit> unsent = new ConcurrentLinkedQueue<>();
   private final Queue<Append> inFlight = new ConcurrentLinkedQueue<>();
   private volatile Entry next = new Entry(new WalPosition(0, 0));
-  private volatile @Nullable Append lastAcknowledged;
+  private volatile @Nullable Acknowledged lastAcknowledged;
   private volatile long editsEnd;
 
   /** How long appends have lately taken. One stall counts for too little to make the log slow. */
-  private final AtomicLong usualNanos = new AtomicLong();
+  private volatile long usualNanos;
 
   /** Some of what is unsent should not wait for the beat. */
   private volatile boolean hurried;
 
-  /** The sender is waiting for the beat, and will look at what is unsent then. */
+  /** An alarm is set for the beat, and a step will look at what is unsent then. */
   private volatile boolean gathering;
 
-  /** The sender's own. True once all that was sent is applied, which keeps entries in order. */
-  private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
+  /** The step's own. */
+  private long bytesInFlight;
 
   /** An idle server appends {@code probeEvery} too, or nobody would learn that it cannot. */
   public WriteAheadLog(
-      LogWriter writer, GroupCommitTimer beat, Duration probeEvery, Lifetime lifetime) {
+      LogWriter writer,
+      GroupCommitTimer beat,
+      Duration probeEvery,
+      Executor afterTurn,
+      Lifetime lifetime) {
     this.writer = writer;
     this.beat = beat;
     this.probeEvery = probeEvery;
     this.lifetime = lifetime;
     this.environment = lifetime.environment();
-    this.work = new Signal(environment);
+    this.steps = new SerialTask(afterTurn, this::step);
     Metrics metrics = environment.metrics();
     appendTimes =
         metrics.timer(
             "refloat_wal_append_seconds", "Until an append to the WAL was durable, or failed.");
     appendedBytes = metrics.counter("refloat_wal_bytes_total", "Bytes appended to the WAL.");
-    lifetime.startDedicated("log-sender", this::sendUntilOver);
+    lifetime.runAtEnd(this::close);
+    probeNowAndThen();
   }
 
   /**
@@ -98,13 +105,13 @@ public final class WriteAheadLog {
   /** Sends what has been added. A request calls this once, so that its edits share an entry. */
   public void commit() {
     hurried = true;
-    work.raise();
+    steps.schedule();
   }
 
   /** The same for a few edits, which may first wait for others. */
   public void commitOnTheBeat() {
     if (!gathering) {
-      work.raise();
+      steps.schedule();
     }
   }
 
@@ -119,7 +126,7 @@ public final class WriteAheadLog {
   public CompletableFuture<Boolean> commitFresh() {
     Entry entry = next;
     entry.awaited = true;
-    work.raise();
+    steps.schedule();
     return entry.acknowledged;
   }
 
@@ -131,7 +138,7 @@ public final class WriteAheadLog {
     Entry entry = next;
     entry.leastBytes = EMPTY_ENTRY_BYTES;
     entry.awaited = true;
-    work.raise();
+    steps.schedule();
     return entry.acknowledged;
   }
 
@@ -152,7 +159,7 @@ public final class WriteAheadLog {
 
   /** How long ago the latest append that succeeded was sent. The log was not fenced then. */
   public long nanosSinceProven() {
-    Append last = lastAcknowledged;
+    Acknowledged last = lastAcknowledged;
     return last == null ? Long.MAX_VALUE : environment.nanos() - last.sentNanos();
   }
 
@@ -172,34 +179,20 @@ public final class WriteAheadLog {
    * waits in the clients, where the server's own queues do not show it.
    */
   public boolean isSlow() {
-    return usualNanos.get() > probeEvery.toNanos() / SLOW_APPENDS_PER_PROBE;
+    return usualNanos > probeEvery.toNanos() / SLOW_APPENDS_PER_PROBE;
   }
 
   /** Lets storage drop the acknowledged entries before {@code position}. Blocks, and may fail. */
   public void trim(WalPosition position) {
-    Append last = lastAcknowledged;
+    Acknowledged last = lastAcknowledged;
     if (last != null) {
-      writer.trim(Math.min(position.entry(), last.entry().position.entry() + 1));
+      writer.trim(Math.min(position.entry(), last.end()));
     }
   }
 
-  private void sendUntilOver() throws InterruptedException {
-    try {
-      probeNowAndThen();
-      while (!lifetime.isOver()) {
-        if (inFlight.size() < APPENDS_IN_FLIGHT && (next.awaited || !unsent.isEmpty())) {
-          sendOrGather();
-        } else {
-          work.await();
-        }
-      }
-    } catch (StorageException e) {
-      fail(e);
-    } finally {
-      next.acknowledged.complete(false);
-      inFlight.forEach(append -> append.entry().acknowledged.complete(false));
-      writer.close();
-    }
+  private void close() {
+    steps.schedule();
+    environment.start("log-closer", writer::close);
   }
 
   private void probeNowAndThen() {
@@ -209,15 +202,46 @@ public final class WriteAheadLog {
     }
   }
 
-  private void sendOrGather() throws InterruptedException {
-    Duration wait = next.awaited || hurried ? Duration.ZERO : beat.untilNext();
-    if (wait.isZero()) {
-      sendNext();
-    } else {
-      gathering = true;
-      work.await(wait);
-      gathering = false;
+  private void step() {
+    try {
+      applyWhatIsDurable();
+      while (!lifetime.isOver() && hasRoom() && isDue()) {
+        sendNext();
+      }
+    } catch (StorageException e) {
+      fail(e);
+    } catch (RuntimeException | Error e) {
+      lifetime.endByBug(e);
     }
+    if (lifetime.isOver()) {
+      next.acknowledged.complete(false);
+      inFlight.forEach(append -> append.entry().acknowledged.complete(false));
+    }
+  }
+
+  private boolean hasRoom() {
+    return inFlight.size() < APPENDS_IN_FLIGHT && bytesInFlight < LogWriter.UNBLOCKED_BYTES;
+  }
+
+  /** If only the beat is lacking, sets an alarm for it. */
+  private boolean isDue() {
+    if (next.awaited) {
+      return true;
+    }
+    if (unsent.isEmpty()) {
+      return false;
+    }
+    Duration wait = hurried ? Duration.ZERO : beat.untilNext();
+    if (!wait.isZero() && !gathering) {
+      gathering = true;
+      environment.after(
+          wait,
+          () -> {
+            gathering = false;
+            steps.schedule();
+          });
+    }
+    return wait.isZero();
   }
 
   private void sendNext() {
@@ -238,40 +262,46 @@ public final class WriteAheadLog {
 
     // The end moves after the edits are taken, and before the entry is sent. Trimming counts on the
     // first of these, and the read lease on the second.
-    var append = new Append(next, environment.nanos(), !edits.isEmpty());
+    Entry entry = next;
+    next = new Entry(entry.position.after(Math.max(size, entry.leastBytes)));
+    var append = new Append(entry, environment.nanos(), edits, size, new CompletableFuture<>());
     inFlight.add(append);
-    next = new Entry(append.entry().position.after(Math.max(size, append.entry().leastBytes)));
-    CompletableFuture<Boolean> durable = append.entry().acknowledged;
-    applied = applied.thenCombine(durable, (earlier, own) -> earlier && own && apply(edits));
-    writer.append(bytes.array()).whenComplete((_, failure) -> settle(append, failure));
+    bytesInFlight += size;
+    writer
+        .append(bytes.array())
+        .whenComplete(
+            (_, failure) -> {
+              append.failure().complete(Optional.ofNullable(failure));
+              steps.schedule();
+            });
   }
 
-  private void settle(Append append, @Nullable Throwable failure) {
-    if (failure == null) {
-      lastAcknowledged = append;
-      if (append.hasEdits()) {
-        editsEnd = append.entry().position.entry() + 1;
-      }
-    } else {
-      fail(failure);
+  private void applyWhatIsDurable() {
+    while (!lifetime.isOver()
+        && inFlight.peek() instanceof Append append
+        && append.failure().isDone()) {
+      noteTimeOf(append);
+      append.failure().join().ifPresentOrElse(this::fail, () -> apply(append));
     }
-    inFlight.remove(append);
-    work.raise();
-    Duration took = environment.since(append.sentNanos());
-    appendTimes.record(took);
-    long counted = Math.min(took.toNanos(), probeEvery.toNanos() / 4);
-    usualNanos.updateAndGet(usual -> usual + (counted - usual) / SMOOTHING);
+  }
+
+  private void apply(Append append) {
+    long end = append.entry().position.entry() + 1;
+    lastAcknowledged = new Acknowledged(end, append.sentNanos());
+    if (!append.edits().isEmpty()) {
+      editsEnd = end;
+    }
+    append.edits().forEach(Edit::apply);
+    inFlight.remove();
+    bytesInFlight -= append.bytes();
     append.entry().acknowledged.complete(!lifetime.isOver());
   }
 
-  private boolean apply(List<Edit> edits) {
-    try {
-      edits.forEach(Edit::apply);
-      return true;
-    } catch (RuntimeException | Error e) {
-      lifetime.endByBug(e);
-      return false;
-    }
+  private void noteTimeOf(Append append) {
+    Duration took = environment.since(append.sentNanos());
+    appendTimes.record(took);
+    long usual = usualNanos;
+    usualNanos = usual + (Math.min(took.toNanos(), probeEvery.toNanos() / 4) - usual) / SMOOTHING;
   }
 
   private void fail(Throwable failure) {
@@ -292,5 +322,12 @@ public final class WriteAheadLog {
     }
   }
 
-  private record Append(Entry entry, long sentNanos, boolean hasEdits) {}
+  private record Append(
+      Entry entry,
+      long sentNanos,
+      List<Edit> edits,
+      int bytes,
+      CompletableFuture<Optional<Throwable>> failure) {}
+
+  private record Acknowledged(long end, long sentNanos) {}
 }
