@@ -49,6 +49,8 @@ public interface Network extends AutoCloseable {
    * has not. Only a process that listens can probe.
    */
   default void probe(Address to, Runnable onEcho) {}
+
+  /**
    * Runs brief tasks that never block. One that a network thread gives it runs on that thread, once
    * it has read what has arrived. So it wakes nobody, and serves all the requests of that turn.
    */

@@ -164,7 +164,7 @@ final class ReplicatedLogWriter implements LogWriter {
 
   /** The hint has changed, so that even an idle writer may have to leave its segment. */
   void reconsider() {
-    news.raise();
+    steps.schedule();
   }
 
   /** Completes when the writer has stopped, for whatever reason. */
@@ -186,7 +186,8 @@ final class ReplicatedLogWriter implements LogWriter {
       log.error("The writer of {} has stopped", self, e);
       fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has stopped", e));
     }
-    if (failure.get() instanceof StorageException why && !ended.isDone()) {
+    StorageException why = failure.get();
+    if (why != null && !ended.isDone()) {
       end(why);
     }
   }

@@ -1,8 +1,10 @@
 package io.refloat.server.rpc;
 
+import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.lifecycle.TimeChecks;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation's shards, and what a check of the time has found for one call.
@@ -35,6 +37,11 @@ record CallContext(
   @Override
   public long tableOf(long shardId) {
     return desk.tableOf(shardId);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> holdFor(long shardId) {
+    return mayHold ? desk.shards().whenServing(new HostedShardId(shardId)) : null;
   }
 
   @Override

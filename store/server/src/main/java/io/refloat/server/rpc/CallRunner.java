@@ -203,12 +203,13 @@ final class CallRunner<A, R> {
     private boolean begin(int index, boolean unwanted, boolean briefly) {
       RowOperations.Item item = operations.item(index);
       List<Integer> earlier = putOffBefore(item);
+      CompletableFuture<?> hold = context.holdFor(item.shardId());
       if (earlier != null) {
         earlier.add(index);
       } else if (unwanted || isLate(item)) {
         group.refuse(index, RequestRefusals.TOO_LATE);
-      } else if (context.holdFor(item.shardId()) instanceof CompletableFuture<?> until) {
-        heldByShard.put(item.shardId(), new Held(until, new ArrayList<>(List.of(index))));
+      } else if (hold != null) {
+        heldByShard.put(item.shardId(), new Held(hold, new ArrayList<>(List.of(index))));
       } else if (context.lacksTime(item.shardId())) {
         group.refuse(index, RequestRefusals.NO_TIME);
       } else if (replyBytes >= ReadHandler.REPLY_BYTES || moves >= ReadScope.MOST_MOVES_AT_ONCE) {

@@ -277,9 +277,8 @@ public final class WriteAheadLog {
   }
 
   private void applyWhatIsDurable() {
-    while (!lifetime.isOver()
-        && inFlight.peek() instanceof Append append
-        && append.failure().isDone()) {
+    while (!lifetime.isOver() && !inFlight.isEmpty() && inFlight.element().failure().isDone()) {
+      Append append = inFlight.element();
       noteTimeOf(append);
       append.failure().join().ifPresentOrElse(this::fail, () -> apply(append));
     }

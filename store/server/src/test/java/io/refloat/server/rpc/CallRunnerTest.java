@@ -13,9 +13,11 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -135,15 +137,99 @@ class CallRunnerTest {
         });
   }
 
+  @Test
+  void aSmallCallLeavesTheNetworksThreadAtItsFirstLongItemAndKeepsItsOrder() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var items = new SmallCall(ReadScope.MOST_MOVES_AT_ONCE / 4);
+
+          var reply = start(items, simulation.node("server"), _ -> 1);
+
+          assertThat(items.done).containsExactly(0);
+          assertThat(reply.get()).containsOnly(true);
+          assertThat(items.done).containsExactly(0, 1, 2, 3);
+        });
+  }
+
+  /** The shard opens between its two items. */
+  @Test
+  void theItemsOfAnOpeningShardAreHeldInOrderWhileOthersGoOn() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var items = new SmallCall(0);
+          var opened = new CompletableFuture<Boolean>();
+          var context =
+              new CallRunner.Context() {
+                @Override
+                public long tableOf(long shardId) {
+                  return 1;
+                }
+
+                @Override
+                public @Nullable CompletableFuture<?> holdFor(long shardId) {
+                  return shardId == 0 && items.done.isEmpty() ? opened : null;
+                }
+              };
+
+          var reply = start(items, simulation.node("server"), context);
+          simulation.driver().sleep(Duration.ofSeconds(1));
+          assertThat(items.done).containsExactly(1, 3);
+          opened.complete(true);
+
+          assertThat(reply.get()).containsOnly(true);
+          assertThat(items.done).containsExactly(1, 3, 0, 2);
+        });
+  }
+
+  /** Four items, of two shards in turn. None needs to wait. */
+  private static final class SmallCall extends GetsThatStopHalfway {
+    final List<Integer> done = new ArrayList<>();
+    private final long movesOfTheSecond;
+
+    SmallCall(long movesOfTheSecond) {
+      super(Waste.REFUSED);
+      this.movesOfTheSecond = movesOfTheSecond;
+    }
+
+    @Override
+    public Supplier<Boolean> begin(int index, ReadScope scope) {
+      scope.noteMoves(index == 1 ? movesOfTheSecond : 0);
+      done.add(index);
+      return () -> !scope.mayWait();
+    }
+
+    @Override
+    public boolean isSmall() {
+      return true;
+    }
+
+    @Override
+    public int count() {
+      return 4;
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(index % 2, 0, null);
+    }
+  }
+
   private static List<Boolean> answersTo(GetsThatStopHalfway items, SimulatedNode node)
       throws Exception {
+    return start(items, node, _ -> 1).get();
+  }
+
+  private static TrackedReply<List<Boolean>> start(
+      GetsThatStopHalfway items, SimulatedNode node, CallRunner.Context context) {
     var reply = new TrackedReply<List<Boolean>>();
     var terms =
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
     var call = new PendingCall<>(items, terms, node, reply);
     var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
-    new CallRunner<>(items, call, scheduler, node).start(_ -> 1);
-    return reply.get();
+    new CallRunner<>(items, call, scheduler, node).start(context);
+    return reply;
   }
 
   /** Three changes of one row. The first takes 5 s, and the second's sender waits only for one. */
