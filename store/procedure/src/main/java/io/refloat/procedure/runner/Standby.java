@@ -47,6 +47,9 @@ final class Standby<S, C, E> {
   private Duration silence = Duration.ZERO;
   private boolean troubled;
 
+  /** The last generation whose log it has read as far as that then went. */
+  private long caughtUpWith = NOBODY;
+
   /** The longest silence of late after which the log went on. */
   private long survivedNanos;
 
@@ -126,6 +129,10 @@ final class Standby<S, C, E> {
     long start = environment.nanos();
     // A snapshot or a lost takeover moves the replica too, and the read may fail.
     position = replica.position();
+    // The rest is read after the fence. Looking for a dead writer would only wait for its rack.
+    if (isKnownDead() && caughtUpWith == latest) {
+      return true;
+    }
     LogReplayer.Found found;
     try {
       found = replica.read(isKnownDead() ? Duration.ZERO : poll);
@@ -146,7 +153,10 @@ final class Standby<S, C, E> {
       }
       // The writer cannot reach all of storage. That counts against it only while we can.
       case PLEA -> !anotherHasClaimed() && hasWaitedEnough(environment.since(start));
-      case NOTHING -> hasWaitedEnough(environment.since(start));
+      case NOTHING -> {
+        caughtUpWith = replica.generation();
+        yield hasWaitedEnough(environment.since(start));
+      }
       case END -> isVacant(replica);
     };
   }

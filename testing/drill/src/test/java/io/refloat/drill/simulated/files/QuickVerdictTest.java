@@ -40,7 +40,7 @@ class QuickVerdictTest {
           long generation = cluster.status().getGeneration();
           pause(cluster.rack(cluster.activeCoordinator().rack));
 
-          assertThat(cluster.awaitEvictions(2)).isLessThan(1_400);
+          assertThat(cluster.awaitEvictions(2)).isLessThan(350);
           cluster.sleep(3_000);
           assertThat(cluster.status().getGeneration()).isEqualTo(generation + 1);
           assertThat(cluster.evicted()).hasSize(2);
