@@ -122,7 +122,7 @@ public final class AssignmentDriver {
                     transaction.state().servers().latest().stream()
                         .filter(isLost)
                         .map(ServerState::incarnation)
-                        .toList()));
+.toList(), it -> isFit(transaction.state(), it)));
   }
 
   private static boolean mustClose(ShardState shard) {

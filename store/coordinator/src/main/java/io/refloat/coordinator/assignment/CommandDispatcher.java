@@ -58,6 +58,24 @@ final class CommandDispatcher {
   private final SlowOpenPolicy patience;
   private final WalSplitPlanner tails;
 
+  /** A command as the core saw it. Nothing in it changes, so any thread may encode it. */
+  private record Due(PendingCommand.Need need, ShardState shard, boolean isNewOpen, Duration lease) {
+    ShardCommand.Builder encode() {
+      var command =
+          ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
+      return switch (need.kind()) {
+        case OPEN ->
+            isNewOpen
+                ? command.setOpen(StateWire.open(shard, lease))
+                : command.setInquiry(Inquiry.getDefaultInstance());
+        case FLUSH -> command.setFlush(Flush.newBuilder().setRequest(need.flushRequest()));
+        case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
+        case CLOSE -> command.setClose(Close.getDefaultInstance());
+        case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
+      };
+    }
+  }
+
   CommandDispatcher(
       Term term,
       PendingCommands book,
@@ -79,18 +97,27 @@ final class CommandDispatcher {
         dead -> described.computeIfAbsent(dead, _ -> tails.describe(state, dead));
     for (List<PendingCommand> batch : book.takeDue()) {
       ServerState server = state.servers().get(batch.getFirst().need.server());
-      CommandRequest request = requestFor(state, server.incarnation(), batch, deadLogs);
+      CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, deadLogs);
+      List<Due> commands = batch.stream().map(it -> due(state, it)).toList();
       CallResult.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       Runnable call =
-          () ->
+          () -> {
+ commands.forEach(it -> request.addCommands(it.encode()));
               term.call(
-                  server, HostingGrpc.getCommandMethod(), request, term.timeouts().call(), handler);
-      // Encoding and sending were a fifth of the core's work. Commands may arrive in any order.
+                  server, HostingGrpc.getCommandMethod(), request.build(), term.timeouts().call(), handler); };
+      // Building and sending were two fifths of the core's work. Commands may arrive in any order.
       transaction.send(new Effect.Start(() -> term.environment().start("command", call)));
     }
   }
 
-  private CommandRequest requestFor(
+  private Due due(ClusterState state, PendingCommand command) {
+    ShardState shard = state.shard(command.need.shard());
+    boolean isNewOpen = command.isNewOpen();
+    return new Due(command.need, shard, isNewOpen, isNewOpen ? leases.remaining(shard) : Duration.ZERO);
+  }
+
+  /** All but the commands themselves. */
+  private CommandRequest.Builder requestFor(
       ClusterState state,
       IncarnationId server,
       List<PendingCommand> batch,
@@ -106,27 +133,11 @@ final class CommandDispatcher {
     var tables = new LinkedHashSet<TableId>();
     for (PendingCommand order : batch) {
       order.calls++;
-      ShardState shard = state.shard(order.need.shard());
-      tables.add(shard.table());
-      var command =
-          ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
-      request.addCommands(
-          switch (order.need.kind()) {
-            case OPEN ->
-                order.isNewOpen()
-                    ? command.setOpen(StateWire.open(shard, leases.remaining(shard)))
-                    : command.setInquiry(Inquiry.getDefaultInstance());
-            case FLUSH ->
-                command.setFlush(Flush.newBuilder().setRequest(order.need.flushRequest()));
-            case COMPACT ->
-                command.setCompact(Compact.newBuilder().setRequest(order.need.flushRequest()));
-            case CLOSE -> command.setClose(Close.getDefaultInstance());
-            case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
-          });
+tables.add(state.shard(order.need.shard()).table());
     }
     tables.forEach(table -> request.addSchemas(StateWire.schema(state.table(table).schema())));
     deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));
-    return request.build();
+    return request;
   }
 
   /** Those in whose logs the shards that are to be opened have bequests. */

@@ -50,8 +50,7 @@ final class HeirPlanner {
     ClusterState state = transaction.state();
     List<IncarnationId> owners = lost.stream().filter(it -> !hasPlanFor(it)).toList();
     int count = owners.stream().mapToInt(it -> state.shardsOn(it).size()).sum();
-    // After the loss of most servers, more will probably be back by the time of the fences.
-    if (count == 0 || survivors.isEmpty() || isMostlyOffline(state, survivors)) {
+    if (count == 0 || survivors.isEmpty()) {
       return;
     }
     List<ShardState> orphans =
@@ -84,11 +83,6 @@ final class HeirPlanner {
                 state.servers().recoveryOf(shard.server()).isPresent()
                     && state.deadLog(shard.server()).stream()
                         .allMatch(it -> it.tailBytes() <= LONGEST_TAIL_BYTES));
-  }
-
-  private static boolean isMostlyOffline(ClusterState state, List<ServerState> survivors) {
-    int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
-    return 2 * online < state.shards().size();
   }
 
   /** It weighs on the heir meanwhile, or the plans for a rack's servers would all pick the same. */

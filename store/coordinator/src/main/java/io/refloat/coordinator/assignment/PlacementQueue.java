@@ -132,17 +132,24 @@ final class PlacementQueue {
 
   /** Has heirs read ahead for the shards of these servers, which are or may be dead. */
   void prepareForLoss(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, List<IncarnationId> lost) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction, List<IncarnationId> lost, Predicate<IncarnationId> isFit) {
     ClusterState state = transaction.state();
     if (ClusterVersion.V6.isAfter(state.version().active())
         || lost.stream().allMatch(planner::hasPlanFor)) {
       return;
     }
     Set<IncarnationId> gone = Set.copyOf(lost);
+    // A new coordinator has yet to hear from some, but will have by the time of the fences.
     List<ServerState> survivors =
-        withoutDrained(state, muster.candidates(state, term.nanos())).stream()
-            .filter(it -> !gone.contains(it.incarnation()) && !quarantine.isHost(it.incarnation()))
+        state.servers().latest().stream()
+            .filter(it -> it.stage() == ServerState.Stage.LIVE)
+            .filter(it -> !gone.contains(it.incarnation()) && isFit.test(it.incarnation()))
             .toList();
+    int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
+    // After the loss of most servers, more will probably be back by then.
+    if (2 * online < state.shards().size() || muster.candidates(state, term.nanos()).isEmpty()) {
+      return;
+    }
     planner.plan(transaction, lost, survivors);
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.recovery;
 
+import io.refloat.storage.FencedLog;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -40,6 +41,19 @@ record FlushNoteReader(
 
   void start(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     read(transaction, 1);
+  }
+
+  /**
+   * The same, but a log that still has every entry since the last recorded manifest needs no note.
+   * That is the usual case, and saves the blackout a call to the catalog.
+   */
+  void startUnlessAllIsIn(FencedLog fenced, Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    long tail = transaction.state().manifests().of(server).map(it -> it.place().tailEntry()).orElse(0L);
+    if (!fenced.spans().isEmpty() && fenced.spans().getFirst().first() <= tail) {
+      then.accept(transaction);
+    } else {
+      start(transaction);
+    }
   }
 
   private void read(Transaction<ClusterState, ClusterChange, Effect> transaction, int attempt) {

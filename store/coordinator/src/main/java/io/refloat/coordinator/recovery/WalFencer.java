@@ -142,7 +142,7 @@ public final class WalFencer {
                       false,
                       why -> troubles.put(server, why),
                       later -> fenced(later, server, fenced))
-                  .start(transaction);
+                  .startUnlessAllIsIn(fenced, transaction);
             }
             case CallResult.Failed(Throwable cause) -> {
               complain(server, path, cause, attempt);

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.shardmap;
 
+import io.refloat.coordinator.state.RecoveryState;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.ClusterState;
@@ -50,6 +51,15 @@ final class ChangedShards {
   /** The table of that name, if clients may see it. */
   static Optional<TableState> serving(ClusterState state, String name) {
     return state.tableNamed(name).filter(table -> table.stage() == TableState.Stage.SERVING);
+  }
+
+  /** Whether some of the table's shards wait for a fence, or the last to change has no owner. */
+  static boolean awaitsHeirs(ClusterState state, TableState table) {
+    ShardId newest = table.shardsNewestFirst().iterator().next();
+    return !state.shard(newest).assignment().hasLivingOwner()
+        || state.servers().recoveries().stream()
+            .anyMatch(
+                it -> it.stage() == RecoveryState.Stage.FENCING && table.shardsOn(it.incarnation()) > 0);
   }
 
   ShardMapDelta pack() {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.shardmap;
 
+import io.refloat.environment.Timeouts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.Status;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutionException;
  */
 final class ShardMapFeed {
   private static final Duration KEPT_UNASKED = Duration.ofSeconds(10);
+  private static final Duration LONGEST_WAIT_FOR_HEIRS = Timeouts.DEFAULT.late().dividedBy(2);
   private static final int MOST_WAITING = 100_000;
 
   private final String name;
@@ -38,6 +40,11 @@ final class ShardMapFeed {
   private long reachedVersion;
   private long askedNanos;
   private boolean ended;
+
+  /** Used only by the thread that runs the feed. */
+  private boolean isLeftWithOrphans;
+
+  private record Look(boolean awaitsHeirs, Optional<ChangedShards> changes) {}
 
   private record Follower(long known, CompletableFuture<Optional<WatchMapReply>> reply) {}
 
@@ -104,17 +111,48 @@ final class ShardMapFeed {
     }
   }
 
-  /** Empty once the table has gone. */
+  /**
+   * Empty once the table has gone. That shards have lost their owner is of no use to a client, and
+   * sending it would delay the fences, the heirs' commands and the news of the heirs. So the round
+   * waits for those, unless it has just done so in vain.
+   */
   private Optional<ChangedShards> awaitChanges(Engine<ClusterState, ClusterChange, Effect> engine)
       throws InterruptedException, ExecutionException {
     long since = newestVersion();
-    return engine
-        .watch(
-            name,
-            KEPT_UNASKED,
-            view -> tableIn(view.state()).map(it -> it.mapVersion() != since).orElse(true),
-            view -> tableIn(view.state()).map(it -> new ChangedShards(view.state(), it, since)))
-        .get();
+    boolean mayWait = !isLeftWithOrphans;
+    Look look =
+        engine
+            .watch(
+                name,
+                KEPT_UNASKED,
+                view -> tableIn(view.state()).map(it -> it.mapVersion() != since).orElse(true),
+                view -> look(view.state(), since, mayWait))
+            .get();
+    if (look.awaitsHeirs() && mayWait) {
+      look =
+          engine
+              .watch(
+                  name,
+                  LONGEST_WAIT_FOR_HEIRS,
+                  view -> !awaitsHeirs(view.state()),
+                  view -> look(view.state(), since, false))
+              .get();
+    }
+    isLeftWithOrphans = look.awaitsHeirs();
+    return look.changes();
+  }
+
+  private Look look(ClusterState state, long since, boolean mayWait) {
+    boolean awaitsHeirs = awaitsHeirs(state);
+    return new Look(
+        awaitsHeirs,
+        tableIn(state)
+            .filter(_ -> !(awaitsHeirs && mayWait))
+            .map(it -> new ChangedShards(state, it, since)));
+  }
+
+  private boolean awaitsHeirs(ClusterState state) {
+    return tableIn(state).filter(it -> ChangedShards.awaitsHeirs(state, it)).isPresent();
   }
 
   private Optional<TableState> tableIn(ClusterState state) {

@@ -1,5 +1,8 @@
 package io.refloat.server.checkpoint;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.checkpoint.CheckpointManifest.Listing;
 import io.refloat.server.checkpoint.CheckpointManifest.PlacedList;
@@ -84,8 +87,14 @@ public final class CheckpointReader {
   }
 
   /** Begins to read the end of a run, for whoever is first to ask for it {@link #prefetched}. */
-  public void prepare(CheckpointedRun run) {
-    prepared.put(new RunPlace(run.path(), run.offset()), run.prefetched());
+  public void prepare(CheckpointedRun run, Executor threads) {
+    CompletableFuture<ByteBuffer> end = CompletableFuture.supplyAsync(run.tail(), threads);
+    // If that fails, whoever needs the bytes tries again.
+    Supplier<ByteBuffer> tail =
+        () -> end.thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join().orElseGet(run.tail());
+    prepared.put(
+        new RunPlace(run.path(), run.offset()),
+        new CheckpointedRun(run.outline(), run.path(), run.file(), run.offset(), tail));
   }
 
   /** The same run, with the read of its end begun. */

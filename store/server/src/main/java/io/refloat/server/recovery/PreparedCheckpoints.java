@@ -59,7 +59,7 @@ public final class PreparedCheckpoints {
         (epoch, flushed) -> {
           for (CheckpointedRun run : prepared.reader.runsOf(new Epoch(epoch), flushed)) {
             if (hold(prepared, run.outline().tailBytes())) {
-              prepared.reader.prepare(run);
+              prepared.reader.prepare(run, read -> environment.start("prepare-run", read));
             }
           }
         });
