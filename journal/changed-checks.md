@@ -234,3 +234,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go. Not yet reviewed |
 | `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | The method is new. Not yet reviewed |
 | `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | [By columns](column-blocks.md) they take a twentieth. Not yet reviewed |
+| `NewOwnerTest`'s first case | Only one request ever reached a shard that the map called opening | The backlog reaches it once, to be held. After a refusal only one request does | The behaviour was changed on purpose. The limit of 20 ms stays. Not yet reviewed |

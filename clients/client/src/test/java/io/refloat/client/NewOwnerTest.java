@@ -30,12 +30,16 @@ class NewOwnerTest {
           .build();
 
   @Test
-  void oneRequestScoutsAShardThatIsOpeningAndAllFollowTheNewsThatItIsOpen() {
+  void oneRequestScoutsAShardThatHasRefusedItsBacklogAndAllFollowTheNewsThatItIsOpen() {
     run(
         scene -> {
           List<CompletableFuture<WriteResult>> backlog = scene.saveUp(100);
           scene.pass(ofSeconds(3));
-          assertThat(scene.heir.changes()).map(Change::getNumber).containsOnly(2L);
+          assertThat(scene.heir.changes().stream().limit(100).map(Change::getNumber))
+              .hasSize(100)
+              .doesNotHaveDuplicates();
+          assertThat(scene.heir.changes().stream().skip(100).map(Change::getNumber))
+              .containsOnly(2L);
 
           scene.finishOpening();
           scene.cluster.opened();

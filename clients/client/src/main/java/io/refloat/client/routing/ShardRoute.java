@@ -40,7 +40,6 @@ final class ShardRoute {
     this.end = location.getRange().getEnd().toByteArray();
     this.state = location.getState();
     this.server = server;
-    this.away = state == ShardLocation.State.OPENING ? "its shard is opening" : null;
   }
 
   /** May be called without the router's lock. */
@@ -74,10 +73,10 @@ final class ShardRoute {
   }
 
   /**
-   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse
-   * its whole backlog again and again, at the cost of the processors that must bring it back. So
-   * only one request goes, as a scout. The rest do not simply wait for news from the map, since the
-   * coordinator may be slow or away.
+   * Whether a request may be sent. An heir holds requests for a brief opening. But a shard that has
+   * refused one, or whose server is away, would refuse its whole backlog again and again, at the
+   * cost of the processors that must bring it back. So only one request goes, as a scout. The rest
+   * do not simply wait for news from the map, since the coordinator may be slow or away.
    */
   boolean admits(Request request) {
     if (away != null && scout == null) {

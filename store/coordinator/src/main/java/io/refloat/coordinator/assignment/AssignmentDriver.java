@@ -122,7 +122,8 @@ public final class AssignmentDriver {
                     transaction.state().servers().latest().stream()
                         .filter(isLost)
                         .map(ServerState::incarnation)
-.toList(), it -> isFit(transaction.state(), it)));
+                        .toList(),
+                    it -> isFit(transaction.state(), it)));
   }
 
   private static boolean mustClose(ShardState shard) {

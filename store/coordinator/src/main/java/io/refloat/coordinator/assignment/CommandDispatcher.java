@@ -59,7 +59,8 @@ final class CommandDispatcher {
   private final WalSplitPlanner tails;
 
   /** A command as the core saw it. Nothing in it changes, so any thread may encode it. */
-  private record Due(PendingCommand.Need need, ShardState shard, boolean isNewOpen, Duration lease) {
+  private record Due(
+      PendingCommand.Need need, ShardState shard, boolean isNewOpen, Duration lease) {
     ShardCommand.Builder encode() {
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
@@ -102,9 +103,14 @@ final class CommandDispatcher {
       CallResult.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       Runnable call =
           () -> {
- commands.forEach(it -> request.addCommands(it.encode()));
-              term.call(
-                  server, HostingGrpc.getCommandMethod(), request.build(), term.timeouts().call(), handler); };
+            commands.forEach(it -> request.addCommands(it.encode()));
+            term.call(
+                server,
+                HostingGrpc.getCommandMethod(),
+                request.build(),
+                term.timeouts().call(),
+                handler);
+          };
       // Building and sending were two fifths of the core's work. Commands may arrive in any order.
       transaction.send(new Effect.Start(() -> term.environment().start("command", call)));
     }
@@ -113,7 +119,8 @@ final class CommandDispatcher {
   private Due due(ClusterState state, PendingCommand command) {
     ShardState shard = state.shard(command.need.shard());
     boolean isNewOpen = command.isNewOpen();
-    return new Due(command.need, shard, isNewOpen, isNewOpen ? leases.remaining(shard) : Duration.ZERO);
+    return new Due(
+        command.need, shard, isNewOpen, isNewOpen ? leases.remaining(shard) : Duration.ZERO);
   }
 
   /** All but the commands themselves. */
@@ -133,7 +140,7 @@ final class CommandDispatcher {
     var tables = new LinkedHashSet<TableId>();
     for (PendingCommand order : batch) {
       order.calls++;
-tables.add(state.shard(order.need.shard()).table());
+      tables.add(state.shard(order.need.shard()).table());
     }
     tables.forEach(table -> request.addSchemas(StateWire.schema(state.table(table).schema())));
     deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));

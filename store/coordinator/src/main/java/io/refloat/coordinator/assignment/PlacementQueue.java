@@ -132,7 +132,9 @@ final class PlacementQueue {
 
   /** Has heirs read ahead for the shards of these servers, which are or may be dead. */
   void prepareForLoss(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, List<IncarnationId> lost, Predicate<IncarnationId> isFit) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<IncarnationId> lost,
+      Predicate<IncarnationId> isFit) {
     ClusterState state = transaction.state();
     if (ClusterVersion.V6.isAfter(state.version().active())
         || lost.stream().allMatch(planner::hasPlanFor)) {

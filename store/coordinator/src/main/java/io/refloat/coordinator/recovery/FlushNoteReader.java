@@ -1,6 +1,5 @@
 package io.refloat.coordinator.recovery;
 
-import io.refloat.storage.FencedLog;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -11,6 +10,7 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.StoragePath;
 import java.util.List;
@@ -47,8 +47,10 @@ record FlushNoteReader(
    * The same, but a log that still has every entry since the last recorded manifest needs no note.
    * That is the usual case, and saves the blackout a call to the catalog.
    */
-  void startUnlessAllIsIn(FencedLog fenced, Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    long tail = transaction.state().manifests().of(server).map(it -> it.place().tailEntry()).orElse(0L);
+  void startUnlessAllIsIn(
+      FencedLog fenced, Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    long tail =
+        transaction.state().manifests().of(server).map(it -> it.place().tailEntry()).orElse(0L);
     if (!fenced.spans().isEmpty() && fenced.spans().getFirst().first() <= tail) {
       then.accept(transaction);
     } else {

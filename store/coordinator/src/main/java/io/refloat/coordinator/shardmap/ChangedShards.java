@@ -1,10 +1,10 @@
 package io.refloat.coordinator.shardmap;
 
-import io.refloat.coordinator.state.RecoveryState;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
@@ -59,7 +59,9 @@ final class ChangedShards {
     return !state.shard(newest).assignment().hasLivingOwner()
         || state.servers().recoveries().stream()
             .anyMatch(
-                it -> it.stage() == RecoveryState.Stage.FENCING && table.shardsOn(it.incarnation()) > 0);
+                it ->
+                    it.stage() == RecoveryState.Stage.FENCING
+                        && table.shardsOn(it.incarnation()) > 0);
   }
 
   ShardMapDelta pack() {

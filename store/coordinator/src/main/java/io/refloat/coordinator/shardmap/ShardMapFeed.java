@@ -1,6 +1,5 @@
 package io.refloat.coordinator.shardmap;
 
-import io.refloat.environment.Timeouts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.Status;
@@ -9,6 +8,7 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.admin.WatchMapReply;
 import java.time.Duration;

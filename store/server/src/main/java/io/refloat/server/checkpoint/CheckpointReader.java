@@ -1,8 +1,5 @@
 package io.refloat.server.checkpoint;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.nio.ByteBuffer;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.checkpoint.CheckpointManifest.Listing;
 import io.refloat.server.checkpoint.CheckpointManifest.PlacedList;
@@ -18,6 +15,7 @@ import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -91,7 +91,11 @@ public final class CheckpointReader {
     CompletableFuture<ByteBuffer> end = CompletableFuture.supplyAsync(run.tail(), threads);
     // If that fails, whoever needs the bytes tries again.
     Supplier<ByteBuffer> tail =
-        () -> end.thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join().orElseGet(run.tail());
+        () ->
+            end.thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .join()
+                .orElseGet(run.tail());
     prepared.put(
         new RunPlace(run.path(), run.offset()),
         new CheckpointedRun(run.outline(), run.path(), run.file(), run.offset(), tail));

@@ -13,17 +13,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RackBlackoutTest {
   @ParameterizedTest
   @CsvSource({"1, false, 320", "2, true, 500"})
-  void everyShardIsBackSoonAfterTheVerdict(long seed, boolean withCoordinator, int mostMillis, @TempDir Path scratch) {
+  void everyShardIsBackSoonAfterTheVerdict(
+      long seed, boolean withCoordinator, int mostMillis, @TempDir Path scratch) {
     RackedCluster.run(
         seed,
         scratch,
         UnaryOperator.identity(),
         cluster -> {
           Duration fault = cluster.simulation.elapsed();
-          RackedCluster.pause(cluster.rack(withCoordinator ? cluster.activeCoordinator().rack : "rack-5"));
+          RackedCluster.pause(
+              cluster.rack(withCoordinator ? cluster.activeCoordinator().rack : "rack-5"));
           cluster.incrementEveryShard();
 
-          assertThat(cluster.simulation.elapsed().minus(fault)).isLessThan(Duration.ofMillis(mostMillis));
+          assertThat(cluster.simulation.elapsed().minus(fault))
+              .isLessThan(Duration.ofMillis(mostMillis));
         });
   }
 }
