@@ -164,10 +164,6 @@ public class RefloatException extends RuntimeException {
   }
 
   static <T> T await(CompletableFuture<T> answer, boolean changes) {
-    // While other threads want this core, giving way may cost less than sleeping and being woken.
-    for (int turn = 0; turn < 8 && !answer.isDone(); turn++) {
-      Thread.yield();
-    }
     try {
       return answer.get();
     } catch (ExecutionException e) {
