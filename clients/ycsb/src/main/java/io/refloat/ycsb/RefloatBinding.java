@@ -36,6 +36,7 @@ public final class RefloatBinding extends DB {
 
   private @Nullable RefloatClient client;
   private String family = "f";
+  private Cells allFields = Cells.NEWEST;
   private boolean checksScans;
 
   @Override
@@ -45,6 +46,7 @@ public final class RefloatBinding extends DB {
       throw new DBException("give -p refloat.coordinators=HOST:PORT,...");
     }
     family = getProperties().getProperty("refloat.family", family);
+    allFields = Cells.NEWEST.family(family);
     checksScans = Boolean.parseBoolean(getProperties().getProperty("dataintegrity"));
     client = acquire(coordinators);
   }
@@ -64,7 +66,7 @@ public final class RefloatBinding extends DB {
         () -> {
           Optional<Row> row =
               client().table(table).get(ByteString.copyFromUtf8(key), cellsOf(fields));
-          row.ifPresent(found -> result.putAll(fieldsOf(found)));
+          row.ifPresent(found -> putFields(found, result));
           return row.isPresent() ? Status.OK : Status.NOT_FOUND;
         });
   }
@@ -82,7 +84,7 @@ public final class RefloatBinding extends DB {
     return attempt(
         () -> {
           var rows = client().table(table).scan(scan).stream().toList();
-          rows.forEach(row -> result.add(fieldsOf(row)));
+          rows.forEach(row -> result.add(putFields(row, new HashMap<>())));
           return !checksScans || ScanCheck.passes(start, count, rows)
               ? Status.OK
               : Status.UNEXPECTED_STATE;
@@ -118,7 +120,7 @@ public final class RefloatBinding extends DB {
 
   private Cells cellsOf(@Nullable Set<String> fields) {
     if (fields == null) {
-      return Cells.NEWEST.family(family);
+      return allFields;
     }
     Cells cells = Cells.NEWEST;
     for (String field : fields) {
@@ -127,9 +129,7 @@ public final class RefloatBinding extends DB {
     return cells;
   }
 
-  @SuppressWarnings("NonApiType") // what YCSB's scan wants
-  private static HashMap<String, ByteIterator> fieldsOf(Row row) {
-    var fields = new HashMap<String, ByteIterator>();
+  private static <M extends Map<String, ByteIterator>> M putFields(Row row, M fields) {
     for (Cell cell : row.cells()) {
       fields.put(
           cell.qualifier().toStringUtf8(), new ByteArrayByteIterator(cell.value().toByteArray()));
