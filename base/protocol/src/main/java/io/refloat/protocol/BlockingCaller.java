@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.PlatformDependent;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,17 @@ public final class BlockingCaller {
 
   private BlockingCaller() {}
 
-  /** For a request that the caller will wait for at once. Sending must not wait for any answer. */
-  public static <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> send) {
+  /** For requests that the caller will wait for at once. Sending must not wait for any answer. */
+  public static <T> List<CompletableFuture<T>> sendAll(Supplier<List<CompletableFuture<T>>> send) {
     return mayRunLoops() ? OF_THREAD.get().sendAndRun(send) : send.get();
   }
 
-  /** This thread's, while it is sending within {@link #send}. */
+  /** The same for one. */
+  public static <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> send) {
+    return sendAll(() -> List.of(send.get())).get(0);
+  }
+
+  /** This thread's, while it is sending within {@link #sendAll}. */
   static @Nullable BlockingCaller current() {
     BlockingCaller caller = mayRunLoops() ? OF_THREAD.get() : null;
     return caller != null && caller.sending ? caller : null;
@@ -33,18 +39,18 @@ public final class BlockingCaller {
     return offered.equals(loop);
   }
 
-  private <T> CompletableFuture<T> sendAndRun(Supplier<CompletableFuture<T>> send) {
-    CompletableFuture<T> answer = null;
+  private <T> List<CompletableFuture<T>> sendAndRun(Supplier<List<CompletableFuture<T>>> send) {
+    List<CompletableFuture<T>> answers = List.of();
     sending = true;
     try {
-      answer = send.get();
-      return answer;
+      answers = send.get();
+      return answers;
     } finally {
       CallerLoop promised = loop;
       loop = null;
       sending = false;
-      if (promised != null && answer != null) {
-        promised.runUntil(answer);
+      if (promised != null && answers.size() == 1) {
+        promised.runUntil(answers.get(0));
       } else if (promised != null) {
         promised.takeBack();
       }

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
+import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
@@ -128,7 +129,7 @@ public final class Table {
   public List<WriteResult> writeAll(List<RowChange> changes) {
     var results = new ArrayList<WriteResult>(changes.size());
     var failures = new TreeMap<Integer, RefloatException>();
-    for (var write : BatchWait.sendAndAwait(() -> awaited().writeAllAsync(changes))) {
+    for (var write : BlockingCaller.sendAll(() -> awaited().writeAllAsync(changes))) {
       try {
         results.add(RefloatException.await(write, true));
       } catch (RefloatException e) {
@@ -222,7 +223,7 @@ public final class Table {
     var found = new ArrayList<Optional<Row>>(rows.size());
     // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
     for (List<ByteString> part : Lists.partition(rows, GETS_AT_ONCE)) {
-      for (var get : BatchWait.sendAndAwait(() -> batch.sendGets(part, cells))) {
+      for (var get : BlockingCaller.sendAll(() -> batch.sendGets(part, cells))) {
         found.add(RefloatException.await(get, false));
       }
     }
