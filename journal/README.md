@@ -95,6 +95,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [A shard's write path: nothing visible before it is durable, yet no waiting on a hot row](shard-write-path.md)
 - [The client: whose timeout is the blackout, and how far back a shard remembers](client-retries.md)
 - [Why `twentieth` did not carry its load](client-carrying-the-load.md)
+- [The client's and the transport's part of a request](client-request-path.md)
 - [Twenty clients, and six hundred servers](client-fan-in.md)
 - [Writing flat out: three convoys](steady-write-rate.md)
 - [What splitting ahead costs the disk](steady-disk-bytes.md)

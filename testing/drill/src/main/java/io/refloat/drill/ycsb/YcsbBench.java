@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -86,7 +87,7 @@ public final class YcsbBench implements Drill {
       List<Cost> processorTime) {}
 
   /** What one operation of a workload costs in all nodes of a role, or in YCSB and its client. */
-  record Cost(String workload, String role, double microsPerOperation) {}
+  record Cost(String workload, String role, long microsPerOperation) {}
 
   private final Plan plan;
   private final List<YcsbReport.Calls> calls = new ArrayList<>();
@@ -170,14 +171,15 @@ public final class YcsbBench implements Drill {
     BiConsumer<String, Duration> cost =
         (role, time) ->
             costs.add(
-                new Cost(workload, role, time.toNanos() / 1e3 / Math.max(report.operations(), 1)));
+                new Cost(
+                    workload, role, time.toNanos() / 1_000 / Math.max(report.operations(), 1)));
     cost.accept("client", lastClientTime);
     before.ifPresent(
         it ->
             CpuTime.of(local.orElseThrow())
                 .minus(it)
                 .byRole()
-                .forEach((role, time) -> cost.accept(role.toString(), time)));
+                .forEach((role, time) -> cost.accept(role.name().toLowerCase(Locale.ROOT), time)));
     check(run, workload, report);
     calls.addAll(report.calls(workload));
     return report;
