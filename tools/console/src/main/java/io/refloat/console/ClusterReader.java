@@ -14,6 +14,8 @@ import io.refloat.protocol.admin.ListSnapshotsRequest;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.UpgradeStatus;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
@@ -130,6 +132,14 @@ final class ClusterReader {
       found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
     }
     return found.build();
+  }
+
+  SubmitReply submit(SubmitRequest request) {
+    try {
+      return call(AdminGrpc.getSubmitMethod(), request);
+    } finally {
+      cache.clear();
+    }
   }
 
   CancelReply cancel(long id, String caller) {

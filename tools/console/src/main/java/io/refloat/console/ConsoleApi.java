@@ -43,7 +43,11 @@ final class ConsoleApi {
 
   /** {@code viewer} is null without TLS. */
   record Viewing(
-      String coordinator, @Nullable String viewer, boolean mayCancel, boolean hasCatalog) {}
+      String coordinator,
+      @Nullable String viewer,
+      boolean mayCancel,
+      boolean maySubmit,
+      boolean hasCatalog) {}
 
   record Detail(OperationIndex.Tree tree, List<OperationIndex.Link> chain) {}
 
@@ -82,6 +86,7 @@ final class ConsoleApi {
               settings.coordinator(),
               caller.map(CertificateHolder::toString).orElse(null),
               may(caller, AdminGrpc.getCancelMethod()),
+              may(caller, AdminGrpc.getSubmitMethod()),
               !settings.catalog().isEmpty()));
     }
     Endpoint endpoint = reads.get(uri.rawPath());
@@ -93,16 +98,30 @@ final class ConsoleApi {
   }
 
   byte[] post(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
-    if (!uri.rawPath().equals("/api/cancel")) {
-      throw notFound();
-    }
+    return switch (uri.rawPath()) {
+      case "/api/cancel" -> cancel(uri, caller);
+      case "/api/snapshot" -> submit(uri, caller);
+      default -> throw notFound();
+    };
+  }
+
+  private byte[] submit(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+    require(caller, AdminGrpc.getSubmitMethod());
+    var request = SnapshotActions.request(name -> parameter(uri, name));
+    return Responses.encode(cluster.submit(request.setClaimedSubmitter(nameOf(caller)).build()));
+  }
+
+  private static String nameOf(Optional<CertificateHolder> caller) {
+    return caller.map(CertificateHolder::name).orElse("console");
+  }
+
+  private byte[] cancel(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
     long id = Long.parseLong(parameter(uri, "id"));
     if (!may(caller, AdminGrpc.getCancelMethod())) {
       log.warn("The console refused to cancel operation {} for {}", id, caller.orElseThrow());
     }
     require(caller, AdminGrpc.getCancelMethod());
-    return Responses.encode(
-        cluster.cancel(id, caller.map(CertificateHolder::name).orElse("console")));
+    return Responses.encode(cluster.cancel(id, nameOf(caller)));
   }
 
   private Object shards(QueryStringDecoder uri, AtomicInteger calls) {

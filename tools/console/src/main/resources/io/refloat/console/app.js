@@ -9,7 +9,7 @@ import {describeCluster} from './model.js';
 import {confirmCancel, operationPage, operationsPage} from './operations.js';
 import {overviewPage} from './overview.js';
 import {recoveriesPage} from './recoveries.js';
-import {snapshotsPage} from './snapshots.js';
+import {confirmSnapshotAction, snapshotsPage} from './snapshots.js';
 import {verdict as verdictOn} from './summary.js';
 import {shardsPage, tablesPage} from './tables.js';
 import {versionsPage} from './versions.js';
@@ -135,6 +135,7 @@ window.addEventListener('hashchange', () => {
 });
 
 document.addEventListener('input', ({target}) => {
+  if (!target.name) return;
   clearTimeout(typing);
   typing = setTimeout(() => {
     const {name, parameters} = route();
@@ -146,4 +147,5 @@ document.addEventListener('input', ({target}) => {
 
 document.addEventListener('click', ({target}) => {
   if (target.dataset?.cancel) confirmCancel(target.dataset);
+  if (target.dataset?.action) confirmSnapshotAction(target.dataset);
 });

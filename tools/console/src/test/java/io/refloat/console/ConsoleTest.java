@@ -17,6 +17,8 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.inspection.FindShardsReply;
 import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.InspectionGrpc;
@@ -36,6 +38,7 @@ class ConsoleTest {
       "Host: db1:8300|Origin: http://db1:8300|X-Refloat-Console: 1";
 
   private final List<CancelRequest> cancels = new CopyOnWriteArrayList<>();
+  private final List<SubmitRequest> submitted = new CopyOnWriteArrayList<>();
   @AutoClose private final Network network = new GrpcNetwork();
 
   @AutoClose
@@ -44,6 +47,7 @@ class ConsoleTest {
           new Address("127.0.0.1", 0),
           new Routes()
               .add(InspectionGrpc.getFindShardsMethod(), ConsoleTest::oneShardACall)
+              .add(AdminGrpc.getSubmitMethod(), this::submit)
               .add(
                   AdminGrpc.getCancelMethod(),
                   request ->
@@ -95,6 +99,22 @@ class ConsoleTest {
   })
   void aNameThatAStrangerCouldPointHereIsRefused(String host, int status) {
     assertThat(ask("GET", "/api/viewing", "Host: " + host).status().code()).isEqualTo(status);
+  }
+
+  @Test
+  void onlyOurOwnPageRestoresAndNoneDeletesForGood() {
+    String path = "/api/snapshot?snapshot=s&token=k&purge=true&action=";
+    assertThat(ask("POST", path + "restore", "Host: db1:8300").status().code()).isEqualTo(403);
+    assertThat(ask("POST", path + "delete", OWN_PAGE).status().code()).isEqualTo(400);
+    assertThat(ask("POST", path + "restore", OWN_PAGE).status().code()).isEqualTo(200);
+    assertThat(submitted)
+        .singleElement()
+        .matches(it -> it.getRestoreSnapshot().getName().equals("s") && !it.getPurge());
+  }
+
+  private CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    submitted.add(request);
+    return completedFuture(SubmitReply.getDefaultInstance());
   }
 
   @Test

@@ -56,7 +56,7 @@ public record CreateSnapshot(String table, String name, RowKey reached)
     return new SnapshotSteps(step, name)
         .walk(
             walk -> {
-              Optional<ShardState> next = walk.maintain(false);
+              Optional<ShardState> next = walk.flush();
               next.map(it -> new CreateSnapshot(table, name, it.range().start()))
                   .filter(it -> !equals(it))
                   .ifPresent(step::remember);

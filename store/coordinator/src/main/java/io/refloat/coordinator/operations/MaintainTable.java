@@ -20,7 +20,6 @@ import java.util.Optional;
  * @param from all keys below this are done
  */
 public record MaintainTable(String table, boolean compact, RowKey from) implements Operation {
-  private static final int SHARDS_PER_SERVER = 2;
 
   public MaintainTable(String table, boolean compact) {
     this(table, compact, RowKey.UNBOUNDED);
@@ -55,7 +54,7 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
 
   private ShardWalk walk(Step<ClusterState, ClusterChange, Effect> step) {
     var left = new RowKeyRange(from, RowKey.UNBOUNDED);
-    return new ShardWalk(step, tableIn(step.state()), left, SHARDS_PER_SERVER);
+    return new ShardWalk(step, tableIn(step.state()), left);
   }
 
   @Override

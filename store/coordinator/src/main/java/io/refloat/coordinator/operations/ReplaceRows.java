@@ -93,7 +93,7 @@ public record ReplaceRows(
 
   private Optional<ShardWalk> walk(Step<ClusterState, ClusterChange, Effect> step) {
     var left = new RowKeyRange(flushedBelow, range.end());
-    return step.state().tableNamed(table).map(it -> new ShardWalk(step, it, left, ShardWalk.BRISK));
+    return step.state().tableNamed(table).map(it -> new ShardWalk(step, it, left));
   }
 
   /**
@@ -105,7 +105,10 @@ public record ReplaceRows(
     if (keepsTable(step.state()) && shards.stream().anyMatch(ReplaceRows::hasEditsInDeadLog)) {
       return step.fail("the server of one of the shards died; try again once it serves");
     }
-    return ShardSteps.closeMany(step, shards);
+    return walk(step)
+        .flatMap(ShardWalk::close)
+        .map(it -> step.waitFor(it.id()))
+        .orElseGet(step::done);
   }
 
   private static boolean hasEditsInDeadLog(ShardState shard) {

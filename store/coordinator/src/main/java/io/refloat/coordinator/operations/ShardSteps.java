@@ -32,32 +32,18 @@ final class ShardSteps {
   /** Done when the shards' contents are complete, and no server answers for them. */
   static Next close(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
     shards.forEach(shard -> want(step, shard, new TargetState.Closed()));
-    return until(step, shards, ShardSteps::isClosed);
+    return until(
+        step, shards, shard -> shard.goal() instanceof TargetState.Closed && shard.isAtRest());
   }
 
-  /** As {@link #close}, for more shards than could each wake the procedure. */
-  static Next closeMany(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
-    shards.forEach(shard -> want(step, shard, new TargetState.Closed()));
-    return untilLast(step, shards, ShardSteps::isClosed);
-  }
-
-  /** As {@link #open}, for more shards than could each wake the procedure. */
+  /**
+   * As {@link #open}, for more shards than could each wake the procedure. Servers work in order of
+   * key, so few others are left when the last is ready.
+   */
   static Next openMany(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
     shards.forEach(shard -> wantOpen(step, shard, shard.server()));
-    return untilLast(step, shards, ShardSteps::hasHadItsTry);
-  }
-
-  private static boolean isClosed(ShardState shard) {
-    return shard.goal() instanceof TargetState.Closed && shard.isAtRest();
-  }
-
-  /** Servers work in order of key, so few others are left when the last is ready. */
-  private static Next untilLast(
-      Step<ClusterState, ClusterChange, Effect> step,
-      List<ShardState> shards,
-      Predicate<ShardState> ready) {
     return shards.reversed().stream()
-        .filter(ready.negate())
+        .filter(shard -> !hasHadItsTry(shard))
         .findFirst()
         .map(it -> step.waitFor(it.id()))
         .orElseGet(step::done);

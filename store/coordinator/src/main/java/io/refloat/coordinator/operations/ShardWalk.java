@@ -25,28 +25,36 @@ import java.util.function.Predicate;
  * @param left the keys that are not done
  */
 record ShardWalk(
-    Step<ClusterState, ClusterChange, Effect> step,
-    TableState table,
-    RowKeyRange left,
-    int shardsPerServer) {
-  /** For a walk that somebody waits for. With fewer, idle shards would wait for round trips. */
-  static final int BRISK = 32;
+    Step<ClusterState, ClusterChange, Effect> step, TableState table, RowKeyRange left) {
+  private static final int COMPACTIONS_PER_SERVER = 2;
 
-  /** Flushes the shards while they serve, and perhaps compacts them. */
+  /** A server queues them. With fewer, shards that have nothing to flush wait for round trips. */
+  private static final int FLUSHES_PER_SERVER = 128;
+
+  /** A close may have to flush, and a server that is long over one is evicted. */
+  private static final int CLOSES_PER_SERVER = 32;
+
+  /** Flushes the shards while they serve, and perhaps compacts them, at leisure. */
   Optional<ShardState> maintain(boolean compact) {
-    return maintain(compact, _ -> false);
+    return maintain(compact, COMPACTIONS_PER_SERVER, _ -> false);
+  }
+
+  /** Flushes the shards while they serve, for somebody who waits. */
+  Optional<ShardState> flush() {
+    return maintain(false, FLUSHES_PER_SERVER, _ -> false);
   }
 
   /**
    * Passes over a closed shard, which may never open again, and whose record names all its edits.
    */
   Optional<ShardState> flushThoseThatServe() {
-    return maintain(false, shard -> shard.phase() == Assignment.Phase.CLOSED);
+    return maintain(false, FLUSHES_PER_SERVER, shard -> shard.phase() == Assignment.Phase.CLOSED);
   }
 
   /** Only for whoever has locked the whole table. */
   Optional<ShardState> close() {
-    List<ShardState> window = pass(it -> !it.goal().isServing() && it.isAtRest());
+    List<ShardState> window =
+        pass(CLOSES_PER_SERVER, it -> !it.goal().isServing() && it.isAtRest());
     window.forEach(shard -> ShardSteps.want(step, shard, new TargetState.Closed()));
     return window.stream().findFirst();
   }
@@ -56,9 +64,10 @@ record ShardWalk(
     step.state().shardsIn(table, left).forEach(this::release);
   }
 
-  private Optional<ShardState> maintain(boolean compact, Predicate<ShardState> excused) {
+  private Optional<ShardState> maintain(
+      boolean compact, int shardsPerServer, Predicate<ShardState> excused) {
     var done = new TargetState.Maintained(step.id().value());
-    List<ShardState> window = pass(excused.or(shard -> shard.goal().equals(done)));
+    List<ShardState> window = pass(shardsPerServer, excused.or(shard -> shard.goal().equals(done)));
     window.stream()
         .filter(shard -> shard.goal() instanceof TargetState.Open)
         .forEach(
@@ -67,7 +76,7 @@ record ShardWalk(
   }
 
   /** Passes the shards that are done, and returns those to work on next. */
-  private List<ShardState> pass(Predicate<ShardState> isDone) {
+  private List<ShardState> pass(int shardsPerServer, Predicate<ShardState> isDone) {
     int width = shardsPerServer * Math.max(table.servers().size(), 1);
     var window = new ArrayList<ShardState>();
     Iterator<ShardState> shards = step.state().shardsIn(table, left).iterator();

@@ -59,7 +59,7 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
     }
     TableState table = step.state().table(snapshot.head().schema().table());
     var left = new RowKeyRange(snapshot.reached(), RowKey.UNBOUNDED);
-    ShardState next = advance.apply(new ShardWalk(step, table, left, ShardWalk.BRISK)).orElse(null);
+    ShardState next = advance.apply(new ShardWalk(step, table, left)).orElse(null);
     if (next == null) {
       return step.change(new ClusterChange.SnapshotExtended(name, left.end())).done();
     }
@@ -71,7 +71,7 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
 
   /** Takes back the flushes that a walk which did not come to its end has asked for. */
   Step<ClusterState, ClusterChange, Effect> withdraw(TableState table) {
-    new ShardWalk(step, table, RowKeyRange.ALL, ShardWalk.BRISK).withdraw();
+    new ShardWalk(step, table, RowKeyRange.ALL).withdraw();
     return step;
   }
 

@@ -114,6 +114,10 @@ record ShardChanges(ClusterState state) {
   private List<SortedFileRef> release(ShardState shard, FilesChanged changed) {
     List<SortedFileRef> files = shard.contents().files();
 
+    if (changed.removed().isEmpty() && shard.assignment().flushedThrough() > 0) {
+      // A later flush removes none, and then none need be fetched from memory.
+      return new ArrayList<>(files);
+    }
     var kept = new ArrayList<SortedFileRef>();
     for (SortedFileRef file : files) {
       if (file.cleared() ? changed.inheritanceFlushed() : isAmong(file, changed.removed())) {

@@ -177,10 +177,17 @@ public final class SnapshotTrial {
   /** Submits a split or merge, to go on beside what comes next. */
   private void reshape() throws InterruptedException {
     ByteString key = ByteString.copyFromUtf8(Integer.toString(random.nextInt(1, 10)));
-    submit(
-        random.nextBoolean()
-            ? OperationRequest.splitShard(table, key)
-            : OperationRequest.mergeShards(table, key));
+    try {
+      submit(
+          random.nextBoolean()
+              ? OperationRequest.splitShard(table, key)
+              : OperationRequest.mergeShards(table, key));
+    } catch (RefloatException e) {
+      // The cluster's own splits and merges may have left nothing to do there.
+      if (e.code() != RefloatException.Code.INVALID) {
+        throw e;
+      }
+    }
   }
 
   /** Empty only if the cluster says that it has given the snapshot up for room on its disks. */
