@@ -41,4 +41,15 @@ Three changes ended those. One machine's lead now always needs a second machine'
 
 What is left is a cluster in which only one machine has a clock. It sees the same in four minutes at twice the rate as in eight at the true one. A client's clock would be one word against one, and clients are suspended far more often than servers run fast.
 
+The other machine need not be away for long, since the wait before a cold start is counted on the fast clock. These runs of `MixedFaultsRun` have two machines, with the file nodes on them, and are still wrong after the three changes.
+With file nodes on other machines, none of them is 0.3 s early or ahead.
+
+| seed | the sound machine, while the fast one made a cold start | early | stamps ahead |
+|---|---|---|---|
+| 9306 | Cut off, and later without power for 33 s | 8.6 s | 19.2 s |
+| 9309 | Without power for 1.1 s | 3.5 s | 3.8 s |
+| 9329 | Paused | none | 22.2 s |
+
+In each, storage took the coordinator's log while no other machine showed a clock, as HDFS would. One cure was not tried: no cold start while that is so. It would stop a server that is really the last from serving such tables.
+
 **Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes. `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

@@ -70,7 +70,7 @@ No limit or length was loosened in `RunningTimeTest`, `SlowLinkTest`, `StoppedCl
 | trial | result |
 |---|---|
 | `MixedFaultsRun` with file nodes on the servers' machines. Wrong wall clocks, 30 seeds from 9100, before the fixes. Stops and leaps, 30 from 9200, before and after them | No cell was back or a second early, and no stamp 3 s off. Expiry was up to 106 s late, in runs with cold starts. The run excuses no outage, and we did not trace those |
-| The same with fast clocks, 15 seeds from 9300, after the fixes | Seeds 9306 and 9309 were 8.5 s and 3.5 s early. Both have two machines, so they are probably C48, but were not traced. With more machines the worst was 0.12 s |
+| The same with fast clocks, 15 seeds from 9300, after the fixes | Seeds 9306 and 9309 were 8.5 s and 3.5 s early. Both have two machines, and were [later traced to C48](bug-very-fast-clock-is-believed.md). With more machines the worst was 0.12 s |
 | One to three machines: stalls of the coordinator, of a server or of everything, a long pause of everything, restarts behind a slow link | Nothing was back, early or ahead |
 | A clock that runs fast in bursts, behind a link that is delayed by 0.1 s | With three or five machines cells were up to 1.7 s early, and stamps 2.3 s ahead. That is within the promised 5 s. With two and no file nodes, stamps were 6.4 s ahead |
 | Real processes on one machine, before the fixes: a raised limit and a backfill under it, a split, a merge, compactions, two restarts | Every answer was right |

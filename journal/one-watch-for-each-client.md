@@ -21,7 +21,7 @@ A client with one table still makes plain calls. So does one whose session is re
 
 ## What it gained
 
-Three servers, their storage and the 50 clients shared three cores of a busy machine. There was one run of each build, and other work lies between the two.
+Three servers, their storage and the 50 clients shared three cores of a busy machine. There was one run of each build, and the builds differ by other changes too. The old one's recovery ran beside a build, so we give no figure for it.
 
 | idle clients | the coordinator's cores before | now |
 |---|---|---|
