@@ -1,17 +1,24 @@
 package io.refloat.cli;
 
+import io.refloat.environment.Environment;
+import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.CatalogNode;
 import io.refloat.fileservice.catalog.CatalogSettings;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The part of the {@link AotTrainingRun} in which nodes start on used disks and find their peers
@@ -35,12 +42,25 @@ final class RestartTraining {
         for (int change = 0; change < CHANGES; change++) {
           storage.advanceGeneration("counter", storage.generation("counter"));
           if (change == CHANGES / 2) {
-            // So that it has something to copy when it returns.
-            nodes.getLast().close();
+            // So that the others elect early, and it has something to copy when it returns.
+            Address leader = leaderOf(members);
+            nodes.get(members.indexOf(leader)).close();
+            storage.hint(new SilentNodes(Set.of(leader.toString()), Set.of(), Set.of(), Set.of()));
           }
         }
         nodes.forEach(CatalogNode::close);
       }
+    }
+  }
+
+  private static Address leaderOf(List<Address> members) {
+    try (var network = new GrpcNetwork()) {
+      return new CatalogClient(network, Environment.system(), members)
+          .status(Timeouts.DEFAULT.storageOutage()).getMembersList().stream()
+              .filter(CatalogStatus.Member::getLeader)
+              .map(it -> Address.parse(it.getAddress()))
+              .findAny()
+              .orElseThrow();
     }
   }
 

@@ -17,6 +17,7 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.EndLogsReply;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.GenerationReply;
 import io.refloat.protocol.files.GenerationRequest;
@@ -119,6 +120,7 @@ public final class CatalogService {
         CatalogGrpc.getAcceptCutOffMethod(),
         Command.Builder::setAcceptCutOff,
         OutcomeReply.class);
+    write(routes, CatalogGrpc.getEndLogsMethod(), Command.Builder::setEndLogs, EndLogsReply.class);
     write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
     write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
     write(

@@ -7,17 +7,12 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Finds files by name, with one call to the catalog at a time for all who are waiting. Nobody joins
- * a call that has begun, so each answer is as fresh as that of a call of its own. Thread-safe.
+ * Finds files by name, with one call to the catalog at a time for all who are waiting. Thread-safe.
  */
 final class FileLookups {
   private static final int NAMES_PER_CALL = 1_000;
@@ -26,15 +21,17 @@ final class FileLookups {
   private final NamespaceClient names;
   private final Metrics.Counter lookedUp;
 
-  // Guarded by this.
-  private final Queue<Lookup> waiting = new ArrayDeque<>();
-  private boolean asking;
-
-  private record Lookup(StoragePath path, CompletableFuture<EntryReply> entry) {}
+  private final RequestBatcher<StoragePath, EntryReply> batcher;
 
   FileLookups(Environment environment, NamespaceClient names) {
     this.environment = environment;
     this.names = names;
+    this.batcher =
+        new RequestBatcher<>(
+            environment,
+            RequestBatcher.Gathering.ONE_CALL_AT_A_TIME,
+            NAMES_PER_CALL,
+            names::lookUpFiles);
     this.lookedUp =
         environment
             .metrics()
@@ -56,46 +53,8 @@ final class FileLookups {
 
   /** Never blocks. */
   CompletableFuture<EntryReply> begin(StoragePath path) {
-    var lookup = new Lookup(path, new CompletableFuture<>());
     lookedUp.increment();
-    if (enqueue(lookup)) {
-      environment.start("look-up-files", this::askUntilNobodyWaits);
-    }
-    return lookup.entry();
-  }
-
-  /** Returns whether nobody is asking yet. */
-  private synchronized boolean enqueue(Lookup lookup) {
-    waiting.add(lookup);
-    boolean isFirst = !asking;
-    asking = true;
-    return isFirst;
-  }
-
-  private synchronized List<Lookup> takeWaiting() {
-    var taken = new ArrayList<Lookup>();
-    while (!waiting.isEmpty() && taken.size() < NAMES_PER_CALL) {
-      taken.add(waiting.remove());
-    }
-    asking = !taken.isEmpty();
-    return taken;
-  }
-
-  private void askUntilNobodyWaits() {
-    for (List<Lookup> lookups = takeWaiting(); !lookups.isEmpty(); lookups = takeWaiting()) {
-      ask(lookups);
-    }
-  }
-
-  private void ask(List<Lookup> lookups) {
-    try {
-      List<EntryReply> entries = names.lookUpFiles(lookups.stream().map(Lookup::path).toList());
-      for (int i = 0; i < lookups.size(); i++) {
-        lookups.get(i).entry().complete(entries.get(i));
-      }
-    } catch (RuntimeException e) {
-      lookups.forEach(lookup -> lookup.entry().completeExceptionally(e));
-    }
+    return batcher.begin(path);
   }
 
   private static StorageException unavailable(StoragePath path, String why, Exception cause) {

@@ -69,6 +69,7 @@ public final class FileService implements SharedStorage {
   private final NamespaceClient names;
   private final FileLookups lookups;
   private final Retries retries;
+  private final FenceCalls fences;
   private final Sealer sealer;
 
   private FileService(
@@ -85,7 +86,8 @@ public final class FileService implements SharedStorage {
     names = new NamespaceClient(catalog, patience);
     lookups = new FileLookups(environment, names);
     retries = new Retries(environment, patience);
-    sealer = new Sealer(nodes, names);
+    fences = new FenceCalls(nodes, names);
+    sealer = new Sealer(nodes, names, fences);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -184,7 +186,12 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FencedLog fenceLog(StoragePath path) {
-    return retries.call(() -> fenceOnce(path)).toFencedLog();
+    return retries.call(() -> fenceOnce(path, false)).toFencedLog();
+  }
+
+  @Override
+  public FencedLog fenceExistingLog(StoragePath path) {
+    return retries.call(() -> fenceOnce(path, true)).toFencedLog();
   }
 
   /**
@@ -277,7 +284,7 @@ public final class FileService implements SharedStorage {
       if (!chain.isFinal()) {
         dropLostSegments(chain);
       }
-      SegmentChain fenced = chain.isFinal() ? chain : retries.call(() -> fenceOnce(path));
+      SegmentChain fenced = chain.isFinal() ? chain : retries.call(() -> fenceOnce(path, false));
       names.delete(path, fenced.log().getId());
     }
   }
@@ -360,7 +367,7 @@ public final class FileService implements SharedStorage {
             .map(it -> OpenSegment.sealed(SegmentId.of(it.getId()), FrameRange.EMPTY, List.of()))
             .toList();
     if (!empty.isEmpty()) {
-      names.fence(doomed.path(), nodes.newId().toProto());
+      fences.mark(doomed.path(), false);
       names.seal(doomed.ref(), empty);
     }
   }
@@ -384,7 +391,7 @@ public final class FileService implements SharedStorage {
     if (!names.lookUp(path).hasLog()) {
       return FencedLog.NOTHING;
     }
-    var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
+    var marked = new SegmentChain(path, fences.mark(path, false));
     List<Segment> lost = lostSegmentsOf(path);
     List<Id> lostIds = lost.stream().map(Segment::getId).toList();
     SegmentChain chain = requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost));
@@ -415,9 +422,9 @@ public final class FileService implements SharedStorage {
     return all;
   }
 
-  private SegmentChain fenceOnce(StoragePath path) {
+  private SegmentChain fenceOnce(StoragePath path, boolean mustExist) {
     long start = nodes.environment().nanos();
-    var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
+    var marked = new SegmentChain(path, fences.mark(path, mustExist));
     Duration marking = nodes.environment().since(start);
     SegmentChain sealed = marked.isFinal() ? marked : sealRest(marked);
     Duration took = nodes.environment().since(start);

@@ -10,7 +10,6 @@ import io.refloat.protocol.files.CommitFileRequest;
 import io.refloat.protocol.files.CreateLogRequest;
 import io.refloat.protocol.files.DeleteRequest;
 import io.refloat.protocol.files.EntryReply;
-import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.ListLostReply;
@@ -27,7 +26,6 @@ import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /** The catalog's calls as methods, with each refusal turned into a {@link StorageException}. */
 record NamespaceClient(CatalogClient catalog, Duration patience) {
@@ -117,19 +115,6 @@ record NamespaceClient(CatalogClient catalog, Duration patience) {
     return true;
   }
 
-  Log fence(StoragePath path, Id idIfFree) {
-    var request = FenceRequest.newBuilder().setPath(path.name()).setIdIfFree(idIfFree);
-    EntryReply reply = call(CatalogGrpc.getFenceMethod(), request.build());
-    check(path, reply.getOutcome());
-    return reply.getLog();
-  }
-
-  /** Records seals. Returns the log with whichever seals came first; empty if it is gone. */
-  Optional<Log> sealAndRead(LogRef log, List<Segment> sealed) {
-    EntryReply reply = call(CatalogGrpc.getSealMethod(), sealRequest(log, sealed).build());
-    return reply.hasLog() ? Optional.of(reply.getLog()) : Optional.empty();
-  }
-
   void seal(LogRef log, List<Segment> sealed) {
     call(CatalogGrpc.getSealMethod(), sealRequest(log, sealed).setOmitLog(true).build());
   }
@@ -159,18 +144,18 @@ record NamespaceClient(CatalogClient catalog, Duration patience) {
     return call(CatalogGrpc.getAdvanceGenerationMethod(), request.build()).getAdvanced();
   }
 
-  private static SealRequest.Builder sealRequest(LogRef log, List<Segment> sealed) {
+  static SealRequest.Builder sealRequest(LogRef log, List<Segment> sealed) {
     return SealRequest.newBuilder()
         .setPath(log.path().name())
         .setLog(log.id())
         .addAllSegments(sealed);
   }
 
-  private <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+  <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
     return catalog.call(method, request, patience);
   }
 
-  private static void check(StoragePath path, Outcome outcome) {
+  static void check(StoragePath path, Outcome outcome) {
     if (outcome == Outcome.OK) {
       return;
     }

@@ -23,9 +23,11 @@ final class Sealer {
 
   private final NodeDirectory nodes;
   private final NamespaceClient names;
+  private final FenceCalls calls;
   private final CopyMaker maker;
 
-  Sealer(NodeDirectory nodes, NamespaceClient names) {
+  Sealer(NodeDirectory nodes, NamespaceClient names, FenceCalls calls) {
+    this.calls = calls;
     this.nodes = nodes;
     this.names = names;
     this.maker = new CopyMaker(nodes);
@@ -49,7 +51,7 @@ final class Sealer {
     if (open.getUnused()) {
       return false;
     }
-    var revocation = new TokenRevocation(nodes, open, FileNodeInfo::alive);
+    var revocation = new TokenRevocation(nodes, calls, open, FileNodeInfo::alive);
     int asked = revocation.awaitedCount();
     List<Testimony> heard = revocation.hearAll();
     return heard.size() == asked && SealChoice.from(heard, open).isEmpty();
@@ -72,7 +74,7 @@ final class Sealer {
     }
     List<Segment> sealed = ended.stream().map(Answer::reply).filter(Objects::nonNull).toList();
     Optional<SegmentChain> chain =
-        names.sealAndRead(log, sealed).map(now -> new SegmentChain(log.path(), now));
+        calls.sealAndRead(log, sealed).map(now -> new SegmentChain(log.path(), now));
     List<SegmentId> stillOpen =
         chain.stream()
             .flatMap(now -> now.open().stream())
@@ -100,7 +102,7 @@ final class Sealer {
           .setUnused(true)
           .build();
     }
-    List<Testimony> heard = new TokenRevocation(nodes, segment, _ -> true).hearEnough();
+    List<Testimony> heard = new TokenRevocation(nodes, calls, segment, _ -> true).hearEnough();
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
     try {
       return closeAt(choice, segment, heard);
@@ -141,7 +143,7 @@ final class Sealer {
   private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
     List<FileNodeInfo> revoked =
-        new TokenRevocation(nodes, segment, _ -> true)
+        new TokenRevocation(nodes, calls, segment, _ -> true)
             .hearAll().stream().map(Testimony::node).toList();
     new GivenUpNodes(names).requireAllBut(revoked, segment);
     SegmentSalvage left = SegmentSalvage.of(log.path(), segment, nodes, names);

@@ -3,7 +3,6 @@ package io.refloat.fileservice.client;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
-import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeRequest;
 import io.refloat.protocol.files.Segment;
@@ -18,6 +17,7 @@ import java.util.function.Predicate;
 /** Destroys the tokens of one open segment, and hears what its copies hold. For one thread. */
 final class TokenRevocation {
   private final NodeDirectory nodes;
+  private final FenceCalls calls;
   private final Segment segment;
   private final long startNanos;
   private final CompletionQueue<FileNodeInfo, RevokeReply> answers;
@@ -26,8 +26,10 @@ final class TokenRevocation {
   private Duration untilLastReply = Duration.ZERO;
 
   /** Calls those of its nodes that are {@code wanted}. */
-  TokenRevocation(NodeDirectory nodes, Segment segment, Predicate<FileNodeInfo> wanted) {
+  TokenRevocation(
+      NodeDirectory nodes, FenceCalls calls, Segment segment, Predicate<FileNodeInfo> wanted) {
     this.nodes = nodes;
+    this.calls = calls;
     this.segment = segment;
     this.startNanos = nodes.environment().nanos();
     this.answers = new CompletionQueue<>(nodes.environment());
@@ -73,9 +75,7 @@ final class TokenRevocation {
     var request =
         RevokeRequest.newBuilder().setNode(node.name()).setSegment(segment.getId()).setToken(token);
     awaited.put(node.name(), node);
-    answers.expect(
-        node,
-        nodes.call(node, CopiesGrpc.getRevokeMethod(), request.build(), nodes.timeouts().call()));
+    answers.expect(node, calls.revoke(node, request.build()));
   }
 
   private void askThoseThatAreBack() {

@@ -31,6 +31,8 @@ import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
 import io.refloat.protocol.files.RemainsReply;
 import io.refloat.protocol.files.RemainsRequest;
+import io.refloat.protocol.files.RevokeManyReply;
+import io.refloat.protocol.files.RevokeManyRequest;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.RevokeRequest;
@@ -106,6 +108,7 @@ final class CopiesService implements AutoCloseable {
         request -> writes.answer(() -> create(request)));
     add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
+    add(routes, CopiesGrpc.getRevokeManyMethod(), RevokeManyRequest::getNode, this::revokeMany);
     add(
         routes,
         CopiesGrpc.getRemainsMethod(),
@@ -186,16 +189,33 @@ final class CopiesService implements AutoCloseable {
    * A witness answers from memory, so a fence does not wait for its disk. But not once that is
    * dead, or a sealer could for ever choose a length that nobody can supply.
    */
-  private CompletableFuture<RevokeReply> revoke(RevokeRequest request) {
-    SegmentId segment = SegmentId.of(request.getSegment());
-    Optional<LiveCopy> copy = store.live(segment);
+  private Optional<RevokeReply> revokeAsWitness(RevokeRequest request) {
+    Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
     if (copy.isPresent()) {
       FrameRange synced = copy.get().revoke();
       if (copy.get().token() == request.getToken() && !probe.isDead()) {
-        return CompletableFuture.completedFuture(
-            revokeReply(Standing.WITNESS, synced, copy.get().acknowledged().end()));
+        return Optional.of(revokeReply(Standing.WITNESS, synced, copy.get().acknowledged().end()));
       }
     }
+    return Optional.empty();
+  }
+
+  private CompletableFuture<RevokeManyReply> revokeMany(RevokeManyRequest request) {
+    var reply = RevokeManyReply.newBuilder();
+    request
+        .getRevokesList()
+        .forEach(
+            it -> reply.addReplies(revokeAsWitness(it).orElse(RevokeReply.getDefaultInstance())));
+    return CompletableFuture.completedFuture(reply.build());
+  }
+
+  private CompletableFuture<RevokeReply> revoke(RevokeRequest request) {
+    return revokeAsWitness(request)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> askDisk(SegmentId.of(request.getSegment())));
+  }
+
+  private CompletableFuture<RevokeReply> askDisk(SegmentId segment) {
     return probe.isDead()
         ? CompletableFuture.failedFuture(FileNodeErrors.unavailable("the disk is dead"))
         : writes.answer(() -> survey(segment));

@@ -14,6 +14,8 @@ import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.CommitFileRequest;
 import io.refloat.protocol.files.CreateLogRequest;
 import io.refloat.protocol.files.DeleteRequest;
+import io.refloat.protocol.files.EndLogsReply;
+import io.refloat.protocol.files.EndLogsRequest;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.HeldCopy;
@@ -60,6 +62,7 @@ public interface CatalogChange {
       case RECORD_ACKNOWLEDGED -> recordAcknowledged(command.getRecordAcknowledged());
       case SETTLE_UNHEARD -> settleUnheard(command.getSettleUnheard());
       case ACCEPT_CUT_OFF -> acceptCutOff(command.getAcceptCutOff());
+      case END_LOGS -> endLogs(command.getEndLogs());
       case TRIM -> trim(command.getTrim());
       case DELETE -> delete(command.getDelete());
       case ADVANCE_GENERATION -> advanceGeneration(command.getAdvanceGeneration());
@@ -106,7 +109,22 @@ public interface CatalogChange {
   private static CatalogChange fence(FenceRequest request) {
     String path = CatalogWire.path(request.getPath());
     SegmentId idIfFree = SegmentId.of(request.getIdIfFree());
-    return state -> replyWithLog(state.namespace().fence(path, idIfFree), state, path);
+    return state ->
+        request.getMustExist() && state.namespace().lookup(path) == null
+            ? replyWithoutLog(Outcome.NOT_FOUND)
+            : replyWithLog(state.namespace().fence(path, idIfFree), state, path);
+  }
+
+  private static CatalogChange endLogs(EndLogsRequest request) {
+    List<CatalogChange> parts =
+        request.getPartsList().stream()
+            .map(it -> it.hasFence() ? fence(it.getFence()) : seal(it.getSeal()))
+            .toList();
+    return state -> {
+      var reply = EndLogsReply.newBuilder();
+      parts.forEach(part -> reply.addEntries((EntryReply) part.applyTo(state)));
+      return reply.build();
+    };
   }
 
   private static CatalogChange seal(SealRequest request) {

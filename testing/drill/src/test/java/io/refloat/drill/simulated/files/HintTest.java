@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.environment.SilentNodes;
+import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +101,38 @@ class HintTest {
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(10);
           assertThatThrownBy(writer.append(new byte[1])::join)
               .hasCauseInstanceOf(StorageException.class);
+        });
+  }
+
+  @Test
+  void aRacksLogsAreFencedInTwoCommandsAndAMissingOneFailsAlone() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 1);
+          List<StoragePath> logs =
+              IntStream.range(0, 10).mapToObj(n -> new StoragePath("log-" + n)).toList();
+          FileService writers = it.service.connect();
+          logs.forEach(log -> writers.createLog(log).append(new byte[1]).join());
+          it.service.clients.getLast().pause();
+          it.node("file-node-1").process().pause();
+          it.client.hint(new SilentNodes(Set.of(), Set.of(), Set.of("rack-1"), Set.of()));
+
+          var fences =
+              Stream.concat(logs.stream(), Stream.of(LOG))
+                  .map(
+                      log ->
+                          CompletableFuture.supplyAsync(
+                              () -> it.client.fenceExistingLog(log).end(),
+                              work -> it.driver.start("fence", work)))
+                  .toList();
+
+          assertThat(fences.subList(0, 10)).extracting(CompletableFuture::join).containsOnly(1L);
+          assertThatThrownBy(fences.getLast()::join).hasMessageContaining("it is missing");
+          assertThat(it.client.list("log", "", 99)).isEqualTo(logs);
+          assertThat(it.service.consensus.log().filter(command -> command.hasEndLogs())).hasSize(2);
         });
   }
 

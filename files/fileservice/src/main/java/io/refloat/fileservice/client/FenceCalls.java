@@ -1,0 +1,139 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.ClusterVersion;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.EndLogsRequest;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.FenceRequest;
+import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.RevokeManyRequest;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.SealRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * The calls that fence and seal logs. Those for the logs of a whole rack travel together, as two
+ * commands of the catalog and one call to each file node. Thread-safe.
+ */
+final class FenceCalls {
+  /** The reply lists every segment of each, which is some 20 KB for a log of 2 GB. */
+  private static final int LOGS_PER_COMMAND = 64;
+
+  private static final int REVOKES_PER_CALL = 1_000;
+
+  private final NodeDirectory nodes;
+  private final NamespaceClient names;
+  private final RequestBatcher<EndLogsRequest.Part, EntryReply> commands;
+  private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
+      new ConcurrentHashMap<>();
+
+  FenceCalls(NodeDirectory nodes, NamespaceClient names) {
+    this.nodes = nodes;
+    this.names = names;
+    this.commands =
+        new RequestBatcher<>(
+            nodes.environment(),
+            RequestBatcher.Gathering.BRIEFLY,
+            LOGS_PER_COMMAND,
+            parts ->
+                names
+                    .call(
+                        CatalogGrpc.getEndLogsMethod(),
+                        EndLogsRequest.newBuilder().addAllParts(parts).build())
+                    .getEntriesList());
+  }
+
+  /**
+   * Marks a log, so that it takes no more segments. If it {@code mustExist}, it may be {@code
+   * NOT_FOUND}.
+   */
+  Log mark(StoragePath path, boolean mustExist) {
+    var request =
+        FenceRequest.newBuilder().setPath(path.name()).setIdIfFree(nodes.newId().toProto());
+    EntryReply reply;
+    if (nodes.allows(ClusterVersion.V6)) {
+      reply = inBatch(EndLogsRequest.Part.newBuilder().setFence(request.setMustExist(mustExist)));
+    } else if (mustExist && !names.list(path.name(), "", 1).contains(path)) {
+      reply = EntryReply.newBuilder().setOutcome(Outcome.NOT_FOUND).build();
+    } else {
+      reply = names.call(CatalogGrpc.getFenceMethod(), request.build());
+    }
+    if (reply.getOutcome() == Outcome.NOT_FOUND) {
+      throw new StorageException(Reason.NOT_FOUND, "cannot fence " + path + ": it is missing");
+    }
+    NamespaceClient.check(path, reply.getOutcome());
+    return reply.getLog();
+  }
+
+  /** Records seals. Returns the log with whichever seals came first; empty if it is gone. */
+  Optional<Log> sealAndRead(LogRef log, List<Segment> sealed) {
+    SealRequest request = NamespaceClient.sealRequest(log, sealed).build();
+    EntryReply reply =
+        nodes.allows(ClusterVersion.V6)
+            ? inBatch(EndLogsRequest.Part.newBuilder().setSeal(request))
+            : names.call(CatalogGrpc.getSealMethod(), request);
+    return reply.hasLog() ? Optional.of(reply.getLog()) : Optional.empty();
+  }
+
+  CompletableFuture<RevokeReply> revoke(FileNodeInfo node, RevokeRequest request) {
+    Supplier<CompletableFuture<RevokeReply>> alone =
+        () -> nodes.call(node, CopiesGrpc.getRevokeMethod(), request, nodes.timeouts().call());
+    if (!nodes.allows(ClusterVersion.V6)) {
+      return alone.get();
+    }
+    return revokes
+        .computeIfAbsent(node.name(), this::batcherFor)
+        .begin(request)
+        .thenCompose(
+            reply ->
+                reply.getStanding() == RevokeReply.Standing.WITNESS
+                    ? CompletableFuture.completedFuture(reply)
+                    : alone.get());
+  }
+
+  private RequestBatcher<RevokeRequest, RevokeReply> batcherFor(String node) {
+    return new RequestBatcher<>(
+        nodes.environment(),
+        RequestBatcher.Gathering.BRIEFLY,
+        REVOKES_PER_CALL,
+        batch -> {
+          var request = RevokeManyRequest.newBuilder().setNode(node).addAllRevokes(batch).build();
+          return nodes
+              .call(
+                  nodes.named(List.of(node)).getFirst(),
+                  CopiesGrpc.getRevokeManyMethod(),
+                  request,
+                  nodes.timeouts().call())
+              .join()
+              .getRepliesList();
+        });
+  }
+
+  private EntryReply inBatch(EndLogsRequest.Part.Builder part) {
+    try {
+      return commands.begin(part.build()).get();
+    } catch (ExecutionException e) {
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+          e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StorageException(Reason.UNAVAILABLE, "interrupted while calling the catalog", e);
+    }
+  }
+}
