@@ -20,7 +20,7 @@ class StoredFormatsTest {
     "MANIFEST,           6, 9c999c05",
     "LOCATOR,            6, 831bedc8",
     "FRAMES,             6, cdf6962c",
-    "CATALOG_COMMAND,    6, 10ce5628",
+    "CATALOG_COMMAND,    6, 3b510f1d",
     "CATALOG_SNAPSHOT,   6, 09f0f5c6",
     "PROCEDURE_LOG,      6, 69901d99",
     "PROCEDURE_SNAPSHOT, 6, c5bb5baf",

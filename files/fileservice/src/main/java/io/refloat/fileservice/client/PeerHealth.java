@@ -141,6 +141,11 @@ final class PeerHealth {
     suspects.values().removeIf(it -> hasRestarted(it.node));
   }
 
+  /** As when a node is still at fault after its suspicion has lapsed. */
+  boolean canBeSuspectedAnew(FileNodeInfo node) {
+    return !isSuspect(node) && !hasRestarted(node);
+  }
+
   private boolean hasRestarted(FileNodeInfo node) {
     return latest.getOrDefault(node.name(), node).boot() != node.boot();
   }

@@ -300,7 +300,8 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   private void blame(List<FileNodeInfo> atFault) {
-    if (!atFault.equals(culprits)) {
+    if (!atFault.equals(culprits)
+        || atFault.stream().anyMatch(nodes.health()::canBeSuspectedAnew)) {
       log.debug("The writer of {} turns from {}", self, namesOf(atFault));
       culprits = atFault;
       atFault.forEach(nodes.health()::suspect);

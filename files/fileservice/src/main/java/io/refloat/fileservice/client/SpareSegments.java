@@ -58,8 +58,11 @@ final class SpareSegments {
     List<String> barred =
         culprits.stream().filter(nodes.health()::isSuspect).map(FileNodeInfo::name).toList();
     List<String> racks = culprits.stream().map(FileNodeInfo::rack).toList();
+    // A node that is only slow is a better hope than one that is hinted at.
+    boolean onlySlow = !culprits.isEmpty() && culprits.stream().noneMatch(nodes::isHinted);
     return all()
         .filter(spare -> count(spare, node -> barred.contains(node.name())) == 0)
+        .filter(spare -> !onlySlow || count(spare, nodes::isHinted) == 0)
         .filter(spare -> !couldBlockAFence(spare))
         .min(
             Comparator.<OpenSegment>comparingLong(

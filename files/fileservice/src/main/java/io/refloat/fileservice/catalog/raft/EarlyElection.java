@@ -68,7 +68,7 @@ final class EarlyElection {
   }
 
   /**
-   * Members stand two turns apart, those with the longest logs first, so that they split no vote.
+   * Members stand four turns apart, those with the longest logs first, so that they split no vote.
    */
   private void run(Doubt own, RaftPosition last) {
     peers.term(own.leader).thenRun(() -> doubt.compareAndSet(own, null));
@@ -76,7 +76,7 @@ final class EarlyElection {
     for (Address other : peers.others()) {
       peers
           .logEndOf(other)
-          .thenAccept(theirs -> own.turns.addAndGet(comesFirst(other, theirs, last) ? 2 : 0));
+          .thenAccept(theirs -> own.turns.addAndGet(comesFirst(other, theirs, last) ? 4 : 0));
     }
     try {
       for (int turns = 0; turns < own.turns.get() && holds(own); turns++) {

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -39,6 +40,8 @@ final class RaftPeers {
   private static final Duration AFTER_A_SYNC = Duration.ofSeconds(5);
   private static final Duration DESCRIBE = Duration.ofSeconds(2);
 
+  private static final int CALL_BACKS_BETWEEN_GREETINGS = 60;
+
   private final Address self;
   private final List<Address> seeds;
   private final Supplier<VoterSet> roster;
@@ -47,6 +50,7 @@ final class RaftPeers {
   private final ElectionTimeout electionTimeout;
   private final OwnPauses ownPauses;
   private final LeaderReachability callBacks;
+  private final AtomicLong callBacksMade = new AtomicLong();
 
   RaftPeers(
       Address self,
@@ -140,6 +144,9 @@ final class RaftPeers {
     if (callBacks.takeTurn(environment.nanos())) {
       var request = TermRequest.newBuilder().setFollower(self.toString()).build();
       network.call(leader, CatalogPeerGrpc.getTermMethod(), request, AFTER_A_SYNC);
+      if (callBacksMade.getAndIncrement() % CALL_BACKS_BETWEEN_GREETINGS == 0) {
+        others().forEach(this::logEndOf); // so that an election waits for no new connection
+      }
     }
   }
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class EarlyElectionTest {
   @TempDir Path root;
 
-  /** Only an early election compares the members' logs, so this needs no limit on time. */
+  /** An early election begins by comparing the members' logs, so this needs no limit on time. */
   @Test
   void aHintMakesTheFollowersOfASilentLeaderReplaceIt() {
     try (var catalog = inRacks()) {
@@ -60,7 +60,7 @@ class EarlyElectionTest {
   @Test
   void followersStandInTheOrderOfTheirLogs() {
     assertThat(standsAfter(false, new RaftPosition(1, 6))).containsExactly(50L);
-    assertThat(standsAfter(false, new RaftPosition(1, 4))).containsExactly(100L);
+    assertThat(standsAfter(false, new RaftPosition(1, 4))).containsExactly(150L);
   }
 
   /** When a member stands, in milliseconds, beside a follower whose log ends at entry 5. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients of the file service make of the hint that a rack has fallen silent. */
 class HintTest {
@@ -133,6 +134,27 @@ class HintTest {
           assertThatThrownBy(fences.getLast()::join).hasMessageContaining("it is missing");
           assertThat(it.client.list("log", "", 99)).isEqualTo(logs);
           assertThat(it.service.consensus.log().filter(command -> command.hasEndLogs())).hasSize(2);
+        });
+  }
+
+  /** With no catalog it could get no further spare, and would stay there. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aLogDoesNotLeaveASlowNodeForThatRack(int slow) {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          LogWriter writer = it.client.createLog(LOG);
+          writer.append(new byte[1]).join();
+          it.driver.sleep(RepairScenario.SECOND);
+          it.service.consensus.members().forEach(member -> member.process().pause());
+          lose(it, "rack-1");
+          it.node("file-node-" + slow).disk().setLatency(Duration.ofMillis(400));
+          for (int i = 0; i < 20; i++) {
+            assertThat(millisOf(it, () -> writer.append(new byte[1]).join())).isLessThan(700);
+          }
         });
   }
 
