@@ -62,10 +62,26 @@ public final class ClusterTopology {
     Stream<WatchedNode> ofStorage =
         storage.knownNodes().stream()
             .map(it -> new WatchedNode(Address.parse(it.address()), it.rack(), it.isFileNode()));
-    return Stream.of(servers.stream(), ofStorage, coordinators().stream())
-        .flatMap(it -> it)
+    List<WatchedNode> placed =
+        Stream.of(servers.stream(), ofStorage, coordinators().stream()).flatMap(it -> it).toList();
+    return Stream.concat(
+            placed.stream(), storage.addresses().stream().flatMap(it -> place(it, placed)))
         .distinct()
         .toList();
+  }
+
+  /** A catalog member's rack is that of the other nodes on its host, if they agree. */
+  private static Stream<WatchedNode> place(String member, List<WatchedNode> others) {
+    String host = member.substring(0, Math.max(member.lastIndexOf(':'), 0));
+    List<String> racks =
+        others.stream()
+            .filter(it -> it.address().host().equals(host))
+            .map(WatchedNode::rack)
+            .distinct()
+            .toList();
+    return racks.size() == 1 && others.stream().anyMatch(WatchedNode::isFileNode)
+        ? Stream.of(new WatchedNode(Address.parse(member), racks.getFirst(), false))
+        : Stream.of();
   }
 
   private List<WatchedNode> answeringCoordinators() {

@@ -72,7 +72,7 @@ final class DomainMetrics {
     if (silence.domain.isRack() && silence.rounds > 1 && millisOf(silence) >= longestMillis(rack)) {
       longestByRack.put(rack, new Gap(millisOf(silence), environment.nanos()));
     }
-    if (silence.isSeconded || silence.rounds > 1) {
+    if (silence.rounds >= DomainDetector.ROUNDS_TO_GIVE_UP) {
       log.info("The {} answers again, after {} ms", silence.domain, millisOf(silence));
     }
   }
