@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.refloat.environment.Environment;
 import io.refloat.shard.PinnedMemtables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.compaction.WastedReads;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
@@ -33,6 +34,7 @@ final class ReadPath {
   private final Environment environment;
   private final PinnedMemtables heldTables;
   private final BooleanSupplier abandoned;
+  private final WastedReads waste = new WastedReads();
   private final AtomicReference<ReadView> sources;
 
   ReadPath(ShardContext context, ReadView initial, BooleanSupplier abandoned) {
@@ -45,6 +47,10 @@ final class ReadPath {
   /** Whether its server has stopped counting it. */
   boolean isAbandoned() {
     return abandoned.getAsBoolean();
+  }
+
+  WastedReads waste() {
+    return waste;
   }
 
   ReadView current() {
@@ -123,6 +129,7 @@ final class ReadPath {
             return read.apply(
                 view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
           } finally {
+            waste.add(scope.takeDeadCells());
             held.readers().leave();
           }
         });
@@ -134,7 +141,10 @@ final class ReadPath {
   private void fetchSideBySide(ReadStart start, ReadScope scope) {
     Stored held = holdOnly(ReadView::stored);
     try {
-      List<SortedFile> cold = held.files().stream().filter(start::wouldWaitFor).toList();
+      List<SortedFile> cold =
+          held.files().size() < 2
+              ? List.of()
+              : held.files().stream().filter(start::wouldWaitFor).toList();
       if (cold.size() >= 2) {
         scope.rehearse(
             () -> Prefetcher.forEach(environment, cold, it -> start.prefetch(it, scope)));

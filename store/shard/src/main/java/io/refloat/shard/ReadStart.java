@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
@@ -12,28 +13,31 @@ import org.jspecify.annotations.Nullable;
  * Where a read begins, and so which files it needs.
  *
  * @param scanned null for a read of one row
+ * @param demand takes in at least all that the read will need
  */
-record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
+record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand) {
   static ReadStart ofRow(byte[] row) {
-    return new ReadStart(StoredCell.beforeRow(row), null);
+    return new ReadStart(StoredCell.beforeRow(row), null, CellDemand.ALL);
   }
 
   static ReadStart ofScan(ScanSpec scan) {
     KeyRange range = scan.range();
     return new ReadStart(
-        scan.reversed() ? StoredCell.atEndOf(range) : StoredCell.beforeRow(range.start()), range);
+        scan.reversed() ? StoredCell.atEndOf(range) : StoredCell.beforeRow(range.start()),
+        range,
+        new CellDemand(CellDemand.ALL.families(), scan.selection().fromMicros()));
   }
 
   /** May have to read the file's filter. */
   boolean mayNeed(SortedFile file, ReadScope scope) {
-    return scanned == null ? file.mayHave(key, scope) : file.ref().range().overlaps(scanned);
+    return scanned == null ? file.mayHave(key, scope) : isScanned(file, scanned);
   }
 
   /** Touches no storage. */
   boolean wouldWaitFor(SortedFile file) {
     return scanned == null
         ? file.wouldWaitForRow(key)
-        : file.ref().range().overlaps(scanned) && file.wouldWaitAt(key);
+        : isScanned(file, scanned) && file.wouldWaitAt(key);
   }
 
   CellCursor cursorOf(SortedFile file, ReadScope scope) {
@@ -42,7 +46,13 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
 
   void prefetch(SortedFile file, ReadScope scope) {
     if (mayNeed(file, scope)) {
-      cursorOf(file, scope).seek(key);
+      CellCursor cursor = cursorOf(file, scope);
+      cursor.narrowTo(demand);
+      cursor.seek(key);
     }
+  }
+
+  private boolean isScanned(SortedFile file, KeyRange range) {
+    return file.ref().range().overlaps(range) && demand.mayNeed(file.bounds());
   }
 }

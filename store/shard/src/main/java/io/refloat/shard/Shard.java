@@ -287,6 +287,11 @@ public final class Shard {
     return upkeep.needsFlushForGarbage();
   }
 
+  /** Whether its reads have passed so many dead cells that a flush would pay. Cheap. */
+  public boolean needsFlushForReads() {
+    return upkeep.needsFlushForReads();
+  }
+
   /** Whether {@link #compact} would do anything. Cheap. */
   public boolean needsCompaction() {
     return upkeep.compactionPlan() != null;

@@ -106,6 +106,7 @@ final class ShardMaintenance {
     SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
     List<SortedFile> written = ReadView.plus(inherited.spilled(), List.of(file));
     partlySpilled = null;
+    contents.waste().flushed();
     reporting.lock();
     try {
       ReadView before = contents.replace(current -> current.withFlushed(written));
@@ -148,7 +149,14 @@ final class ShardMaintenance {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    return policy.plan(contents.current().files(), files.garbage());
+    List<SortedFile> all = contents.current().files();
+    return contents.waste().payForACompaction(all)
+        ? CompactionPlan.ofAll(all, all)
+        : policy.plan(all, files.garbage());
+  }
+
+  boolean needsFlushForReads() {
+    return contents.waste().payForAFlush(writes.lastCounter() - flushed.through());
   }
 
   boolean needsFlushForGarbage() {
@@ -209,12 +217,16 @@ final class ShardMaintenance {
   private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     Garbage garbage = files.garbage();
+    boolean takesAll = plan.inputs().containsAll(contents.current().files());
     writes.horizons().raiseToAgreedTime();
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     WriteHistorySnapshot checkpoint = writes.checkpoint().awaitDurable();
     SortedFile output =
         files.compact(plan, folderFor(plan, checkpoint), checkpoint, cancelled, pace);
     policy.compacted(plan, output, garbage);
+    if (takesAll) {
+      contents.waste().reset();
+    }
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
     List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
     unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));

@@ -1,13 +1,23 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.column;
+import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Selection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -102,13 +112,61 @@ class GarbageTest {
     assertThat(shard.shard().needsCompaction()).isFalse();
   }
 
+  @Test
+  void aSteadyStreamThatExpiresIsRewrittenSeldomAndLeavesLittleBehind()
+      throws InterruptedException {
+    int flushesPerAge = 40;
+    long one = fill("brief:first");
+    long most = 0;
+    for (int flush = 1; flush < 3 * flushesPerAge; flush++) {
+      cluster.moveClock(AGE / flushesPerAge);
+      fill("brief:" + flush);
+      most = Math.max(most, settle());
+      assertThat(shard.shard().usage().files()).isLessThan(12);
+    }
+
+    long written = shard.changes().stream().mapToLong(it -> bytesOf(it.added())).sum();
+
+    assertThat(most).isLessThan(one * flushesPerAge * 13 / 10);
+    assertThat(written / (3.0 * flushesPerAge * one)).isLessThan(3.5);
+  }
+
+  @Test
+  void theDeadRowsBeforeTheHeadOfAQueueDoNotPileUp() throws InterruptedException {
+    var head = new ScanSpec(KeyRange.ALL, Selection.NEWEST, null, 1, 1 << 20);
+    long mostMoves = 0;
+    for (int job = 10_000; job < 16_000; job++) {
+      shard.write("job " + job, put("g:a", "work"));
+      try (var meter = MemoryMeter.unlimited(shard.budget(), MemoryBudget.Use.READ)) {
+        assertThat(shard.shard().scan(head).rows().getFirst().key()).isEqualTo(bytes("job " + job));
+        ReadScope scope = ReadScope.immediate(meter);
+        var _ = job % 100 == 0 ? shard.shard().scan(head, scope) : null;
+        mostMoves = Math.max(mostMoves, scope.moves());
+      }
+      shard.write("job " + job, new Mutation.DeleteRow());
+      if (shard.shard().needsFlushForReads()) {
+        shard.flush();
+      }
+      shard.shard().compact(() -> false);
+    }
+
+    assertThat(mostMoves).isBetween(1L, 4_000L);
+  }
+
   /** Flushes one more file, and returns the size of all. */
   private long fill(String... columns) throws InterruptedException {
     for (int row = 0; row < ROWS; row++) {
       for (String name : columns) {
         var value = new byte[200];
         random.nextBytes(value);
-        shard.write("row " + row, new Mutation.Put(column(name), value, OptionalLong.empty()));
+        long number = cluster.nextId();
+        var id = new ChangeId(1, number, cluster.wallMicros() / 1000, number);
+        shard.write(
+            new Change(
+                id,
+                bytes("row " + row),
+                null,
+                List.of(new Mutation.Put(column(name), value, OptionalLong.empty()))));
       }
     }
     shard.flush();

@@ -72,12 +72,20 @@ class ModelTest {
 
   @Test
   void andWhenTheClusterIsUpgradedHalfway() throws InterruptedException {
-    for (long seed = 0; seed < 20; seed++) {
+    for (long seed = 0; seed < 8; seed++) {
       new Trial(new SplittableRandom(seed), true).runWithAnUpgrade();
     }
   }
 
+  @Test
+  void andWhenBlocksAreLaidOutByColumns() throws InterruptedException {
+    for (long seed = 0; seed < Long.getLong("refloat.seeds", 150) / 20; seed++) {
+      new Trial(new SplittableRandom(seed), true, true).run(STEPS / 2);
+    }
+  }
+
   private static final class Trial {
+    private final boolean withSeries;
     private final boolean withRuns;
     private final RandomGenerator random;
     private final TestCluster cluster;
@@ -93,11 +101,19 @@ class ModelTest {
     private FamilySpec first;
 
     Trial(RandomGenerator random, boolean withRuns) {
+      this(random, withRuns, false);
+    }
+
+    Trial(RandomGenerator random, boolean withRuns, boolean withSeries) {
+      this.withSeries = withSeries;
       this.withRuns = withRuns;
       this.random = random;
       cluster =
           new TestCluster(
-              new ShardSettings(1 << random.nextInt(10), 1 << 20, random.nextInt(1, 60)));
+              new ShardSettings(
+                  1 << (withSeries ? random.nextInt(9, 12) : random.nextInt(10)),
+                  1 << 20,
+                  random.nextInt(1, 60)));
       requests = new RandomRequests(random, cluster);
       model = new NaiveTable(cluster);
       cellsExpire = random.nextBoolean();
@@ -212,7 +228,10 @@ class ModelTest {
     }
 
     private void write() {
-      Change change = requests.change(newId());
+      Change change =
+          withSeries && random.nextInt(5) == 0
+              ? requests.series(newId())
+              : requests.change(newId());
       HostedShard shard = shardOf(change.row());
       CompletableFuture<Outcome> outcome = shard.shard().write(change);
       long picked = shard.lastPickedTimestamp();

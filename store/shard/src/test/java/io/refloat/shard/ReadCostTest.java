@@ -6,6 +6,7 @@ import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.only;
 import static io.refloat.shard.fixture.Words.put;
+import static io.refloat.shard.fixture.Words.putAt;
 import static io.refloat.shard.fixture.Words.show;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,24 @@ class ReadCostTest {
 
     assertThat(show(row)).hasSize(10).startsWith("f:" + number(77_770) + "=v");
     assertThat(reads).hasValueLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void aScanForRecentCellsOrForOneFamilyPassesOtherBlocksUnread() throws InterruptedException {
+    for (int i = 0; i < 2 * PAGE_WORK; i++) {
+      shard.write(number(i), put("f:a", "old"));
+    }
+    cluster.moveClock(60_000_000);
+    shard.write(number(50_000), put("f:a", "new"));
+    shard.write(number(90_000), putAt("g:a", "other", 1));
+    HostedShard cold = reopenCold();
+
+    for (Selection few :
+        List.of(new Selection(List.of(), List.of(), 1, cluster.wallMicros(), 0, 0), only("g:a"))) {
+      Page page = cold.shard().scan(new ScanSpec(KeyRange.ALL, few, null, 10, 1 << 20));
+      assertThat(page.rows()).hasSize(1);
+      assertThat(page.resumeAt()).isNull();
+    }
   }
 
   @Test

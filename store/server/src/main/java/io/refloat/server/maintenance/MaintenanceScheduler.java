@@ -252,6 +252,7 @@ public final class MaintenanceScheduler {
             sight ->
                 sight.pinsLogOffset() < end - thresholds.logBytesOf(sight.hosted().epoch(), space)
                     || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
+                    || (sight.shard().needsFlushForReads() && !sight.isBehind())
                     || isOld(sight, now, space, busy))
         .sorted(comparingLong(ShardSample::pinsLogOffset))
         .forEach(sight -> flush(sight, FLUSHES));

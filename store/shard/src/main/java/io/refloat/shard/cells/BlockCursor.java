@@ -11,6 +11,14 @@ public interface BlockCursor {
 
   @Nullable StoredCell next();
 
+  /**
+   * The same, but it may first pass some puts that lie below a timestamp, for about the cost of one
+   * move.
+   */
+  default @Nullable StoredCell nextFrom(long timestamp) {
+    return next();
+  }
+
   /** The last cell before {@code key}, if any. For a cursor that has not moved, and it stays so. */
   @Nullable StoredCell lastBefore(StoredCell key);
 }

@@ -12,6 +12,9 @@ public interface CellCursor {
 
   @Nullable StoredCell next();
 
+  /** Lets it leave out any of the cells that are not in demand. Only before the first seek. */
+  default void narrowTo(CellDemand demand) {}
+
   /**
    * Returns a row key below that of {@code beforeRow} such that no row here lies between the two,
    * or null if none is below it. The key need not be a row's. The cursor then starts afresh, with a

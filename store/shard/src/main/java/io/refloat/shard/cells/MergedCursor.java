@@ -1,6 +1,5 @@
 package io.refloat.shard.cells;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +16,15 @@ public final class MergedCursor {
   }
 
   /** Those that have not ended, the one with the lowest cell last. */
-  private final List<Lane> lanes = new ArrayList<>();
+  private final Lane[] lanes;
 
+  private int count;
+  private @Nullable StoredCell current;
   private long moves;
 
   /** Starts at the first cell that is not before {@code start}. */
   public MergedCursor(List<CellCursor> cursors, StoredCell start) {
+    lanes = new Lane[cursors.size()];
     for (CellCursor cursor : cursors) {
       StoredCell first = cursor.seek(start);
       if (first != null) {
@@ -33,7 +35,7 @@ public final class MergedCursor {
 
   /** Valid until the next move; null at the end. */
   public @Nullable StoredCell current() {
-    return lanes.isEmpty() ? null : lanes.getLast().cell;
+    return current;
   }
 
   /** How often any of the cursors has moved: a measure of the work done. */
@@ -42,14 +44,14 @@ public final class MergedCursor {
   }
 
   public void next() {
-    Lane lane = lanes.removeLast();
+    Lane lane = lanes[--count];
     moved(lane, lane.cursor.next());
   }
 
   /** Moves past every cell before {@code key}. */
   public void seek(StoredCell key) {
-    while (!lanes.isEmpty() && lanes.getLast().cell.compareTo(key) < 0) {
-      Lane lane = lanes.removeLast();
+    while (current != null && current.compareTo(key) < 0) {
+      Lane lane = lanes[--count];
       // The target is usually the very next cell, and a step is far cheaper than a search.
       StoredCell cell = lane.cursor.next();
       moved(lane, cell != null && cell.compareTo(key) < 0 ? lane.cursor.seek(key) : cell);
@@ -58,17 +60,21 @@ public final class MergedCursor {
 
   /** Moves to {@code key} only those cursors that hold nothing as late as {@code tombstone}. */
   public void skipHiddenBy(Sequence tombstone, StoredCell key) {
-    for (Lane lane : List.copyOf(lanes)) {
+    int before = count;
+    count = 0;
+    for (int i = 0; i < before; i++) {
+      Lane lane = lanes[i];
       if (lane.cursor.newest().isBefore(tombstone) && lane.cell.compareTo(key) < 0) {
-        lanes.remove(lane);
         moved(lane, lane.cursor.seek(key));
+      } else {
+        place(lane);
       }
     }
   }
 
   /** Moves past a put that {@code tombstone} hides, and maybe more that it hides in that column. */
   public void nextAfterHidden(Sequence tombstone, StoredCell endOfColumn) {
-    Lane lane = lanes.removeLast();
+    Lane lane = lanes[--count];
     boolean allHidden = lane.cursor.newestBackdated().isBefore(tombstone);
     moved(lane, allHidden ? lane.cursor.seek(endOfColumn) : lane.cursor.next());
   }
@@ -78,15 +84,18 @@ public final class MergedCursor {
     if (cell != null) {
       lane.cell = cell;
       place(lane);
+    } else {
+      current = count == 0 ? null : lanes[count - 1].cell;
     }
   }
 
   // There are few lanes and the one that moved tends to stay lowest, so this beats a heap.
   private void place(Lane lane) {
-    int at = lanes.size();
-    while (at > 0 && lanes.get(at - 1).cell.compareTo(lane.cell) < 0) {
-      at--;
+    int at = count++;
+    for (; at > 0 && lanes[at - 1].cell.compareTo(lane.cell) < 0; at--) {
+      lanes[at] = lanes[at - 1];
     }
-    lanes.add(at, lane);
+    lanes[at] = lane;
+    current = lanes[count - 1].cell;
   }
 }

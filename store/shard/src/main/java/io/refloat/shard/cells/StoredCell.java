@@ -371,6 +371,12 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   private int compareQualifiers(StoredCell other) {
+    int length = qualifierTo - qualifierFrom;
+    if (length <= Long.BYTES && length == other.qualifierTo - other.qualifierFrom) {
+      return Long.compareUnsigned(
+          ByteReader.number(qualifierArray, qualifierFrom, qualifierTo),
+          ByteReader.number(other.qualifierArray, other.qualifierFrom, other.qualifierTo));
+    }
     return Arrays.compareUnsigned(
         qualifierArray,
         qualifierFrom,

@@ -41,7 +41,7 @@ public final class ColumnBlockBuilder {
 
   private int rows;
   private int cells;
-  private int rowFrom = -1;
+  private int rowTo = -1;
 
   /** How many more of the values so far spell a number than do not. Bytes may do so by chance. */
   private int leadOfText;
@@ -65,10 +65,10 @@ public final class ColumnBlockBuilder {
   }
 
   public void add(StoredCell cell) {
-    if (cell.rowFrom() != rowFrom) {
-      rowFrom = cell.rowFrom();
-      wholeRows.add(rowFrom, cell.rowTo(), StoredCell.NO_FAMILY, 0);
-      rowsWithTails.add(rowFrom, cell.rowTo(), StoredCell.NO_FAMILY, 0);
+    if (cell.rowTo() != rowTo) {
+      rowTo = cell.rowTo();
+      wholeRows.add(cell.rowFrom(), rowTo, StoredCell.NO_FAMILY, 0);
+      rowsWithTails.add(cell.rowFrom(), rowTo, StoredCell.NO_FAMILY, 0);
       firstCells[rows++] = cells;
     }
     ByteReader qualifier = cell.qualifier();

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes through a block that {@link ColumnBlockBuilder} made, and decodes only what it comes to. */
 public final class ColumnBlockCursor implements BlockCursor {
+  private static final int MOST_PASSED = 64;
+
   private final int rows;
   private final int cells;
   private final PackedKeys rowKeys;
@@ -74,6 +76,17 @@ public final class ColumnBlockCursor implements BlockCursor {
     readValue(readKey(next), next);
     next++;
     return cell;
+  }
+
+  @Override
+  public @Nullable StoredCell nextFrom(long timestamp) {
+    int end = Math.min(rowEnd, next + MOST_PASSED);
+    while (next < end
+        && timestamps.get(next) < timestamp
+        && CellType.inTag(CellForm.tag(forms.get(next))) == CellType.PUT) {
+      next++;
+    }
+    return next();
   }
 
   @Override

@@ -18,12 +18,16 @@ public record CompactionPlan(List<SortedFile> inputs, CompactionScope reach) {
   /** Smaller files count as this large: a trip to storage costs more than their bytes do. */
   private static final long SMALL_FILE_BLOCKS = 4;
 
-  /** The plan for a shard's files, or null if they are fine as they are. */
-  public static @Nullable CompactionPlan of(List<SortedFile> files, int blockBytes) {
-    if (files.size() < FEWEST_INPUTS) {
+  /**
+   * The plan for some neighbours among a shard's files, given the oldest first, or null if they are
+   * fine as they are.
+   */
+  public static @Nullable CompactionPlan of(
+      List<SortedFile> byAge, List<SortedFile> files, int blockBytes) {
+    if (byAge.size() < FEWEST_INPUTS) {
       return null;
     }
-    List<SortedFile> byAge = byAge(files);
+
     long[] sizes =
         byAge.stream()
             .mapToLong(file -> Math.max(file.ref().bytes(), SMALL_FILE_BLOCKS * blockBytes))

@@ -81,7 +81,7 @@ public final class CompactionPolicy {
       return CompactionPlan.ofAll(dead, byAge);
     }
     CompactionPlan plan = forGarbage(byAge, garbage);
-    return plan != null ? plan : CompactionPlan.of(byAge, blockBytes);
+    return plan != null ? plan : TimeWindows.plan(byAge, garbage.schema(), blockBytes);
   }
 
   /** The oldest files, up to the one with which the most is gained, if anything is. */

@@ -2,6 +2,7 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.Sequence;
@@ -22,6 +23,10 @@ final class FileCursor implements CellCursor {
   private final Function<BlockHandle, byte[]> blocks;
   private final ChunkedValues values;
   private @Nullable StoredCell end;
+  private CellDemand demand = CellDemand.ALL;
+
+  /** Whether the block may reach past the range, so that each of its cells must be checked. */
+  private boolean nearsEndOfRange;
 
   /** From the root down, the entries that lead to {@link #cells}. */
   private final List<RowBlockCursor> path = new ArrayList<>(3);
@@ -46,9 +51,14 @@ final class FileCursor implements CellCursor {
   }
 
   @Override
+  public void narrowTo(CellDemand narrower) {
+    demand = narrower;
+  }
+
+  @Override
   public @Nullable StoredCell seek(StoredCell wanted) {
     KeyRange range = file.ref().range();
-    if (!wanted.isBeforeEndOf(range)) {
+    if (!wanted.isBeforeEndOf(range) || !demand.mayNeed(file.bounds())) {
       return null;
     }
     StoredCell key = wanted;
@@ -62,12 +72,10 @@ final class FileCursor implements CellCursor {
         level++;
       }
     }
-    if (level < path.size()) {
-      if (path.get(level).seek(key) == null) {
-        return null;
-      }
-      descendFrom(level, key);
+    if (level < path.size() && !enterBlock(level, key)) {
+      return null;
     }
+
     // The key may lie between a block's last cell and the key of its entry.
     StoredCell cell = cells.seek(key);
     return ifInRange(cell != null ? cell : firstOfNextBlock());
@@ -75,7 +83,7 @@ final class FileCursor implements CellCursor {
 
   @Override
   public @Nullable StoredCell next() {
-    StoredCell cell = cells.next();
+    StoredCell cell = demand.fromMicros() == 0 ? cells.next() : cells.nextFrom(demand.fromMicros());
     return ifInRange(cell != null ? cell : firstOfNextBlock());
   }
 
@@ -119,35 +127,59 @@ final class FileCursor implements CellCursor {
   }
 
   private @Nullable StoredCell firstOfNextBlock() {
-    if (end != null && path.getLast().current().compareTo(end) >= 0) {
-      return null;
-    }
-    for (int level = path.size() - 1; level >= 0; level--) {
-      if (path.get(level).next() != null) {
-        descendFrom(level, null);
-        return cells.next();
-      }
-    }
-    return null;
+    return !isLast(path.getLast().current()) && enterBlock(path.size() - 1, null)
+        ? cells.next()
+        : null;
   }
 
-  /** Follows the entry at {@code level} down to the block of {@code key}, or else to its first. */
-  private void descendFrom(int level, @Nullable StoredCell key) {
-    path.subList(level + 1, path.size()).clear();
-    IndexEntry entry = IndexEntry.of(path.getLast().current());
-    while (!(entry instanceof IndexEntry.Block)) {
-      var below = new RowBlockCursor(indexes.apply(entry.extent()));
-      StoredCell found = key == null ? below.next() : below.seek(key);
-      if (found == null || path.size() == IndexEntry.MOST_LEVELS) {
-        throw new CorruptDataException("an index leads to no block");
-      }
-      path.add(below);
-      entry = IndexEntry.of(found);
+  /**
+   * Moves the index at a level on to {@code key}, or else by one entry, and goes to the first block
+   * from there on that is in demand. False if there is none.
+   */
+  private boolean enterBlock(int level, @Nullable StoredCell key) {
+    while (path.size() > level + 1) {
+      path.removeLast();
     }
-    cells = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values);
+    for (StoredCell target = key; !path.isEmpty(); ) {
+      StoredCell found = target == null ? path.getLast().next() : path.getLast().seek(target);
+      if (found == null) {
+        path.removeLast();
+        target = null;
+      } else if (!demand.equals(CellDemand.ALL) && !demand.mayNeed(IndexEntry.boundsOf(found))) {
+        if (isLast(found)) {
+          return false;
+        }
+        target = null;
+      } else if (descendTo(found)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Says whether the entry was that of a block of cells. */
+  private boolean descendTo(StoredCell found) {
+    IndexEntry entry = IndexEntry.of(found);
+    if (entry instanceof IndexEntry.Block) {
+      cells = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values);
+      nearsEndOfRange = !found.isBeforeEndOf(file.ref().range());
+      return true;
+    }
+    if (path.size() == IndexEntry.MOST_LEVELS) {
+      throw new CorruptDataException("an index leads to no block");
+    }
+    path.add(new RowBlockCursor(indexes.apply(entry.extent())));
+    return false;
+  }
+
+  /** Whether nothing after an entry's cells can be wanted. */
+  private boolean isLast(StoredCell entry) {
+    return end != null ? entry.compareTo(end) >= 0 : !entry.isBeforeEndOf(file.ref().range());
   }
 
   private @Nullable StoredCell ifInRange(@Nullable StoredCell cell) {
-    return cell != null && cell.isBeforeEndOf(file.ref().range()) ? cell : null;
+    return cell != null && (!nearsEndOfRange || cell.isBeforeEndOf(file.ref().range()))
+        ? cell
+        : null;
   }
 }

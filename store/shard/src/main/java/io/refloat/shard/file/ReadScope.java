@@ -59,6 +59,7 @@ public final class ReadScope {
   private long briefMoves = Long.MAX_VALUE;
   private long briefBytes = Long.MAX_VALUE;
   private boolean wasNotBrief;
+  private long deadCells;
   private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
@@ -176,6 +177,21 @@ public final class ReadScope {
   /** How many there have been, in a read that may not wait. */
   public long moves() {
     return moves;
+  }
+
+  /**
+   * Counts by how many the dead cells that were passed outnumber those returned, which may be below
+   * 0.
+   */
+  public void noteDeadCells(long more) {
+    deadCells += more;
+  }
+
+  /** That count, which then begins again. */
+  public long takeDeadCells() {
+    long count = deadCells;
+    deadCells = 0;
+    return count;
   }
 
   /** Steps aside for a moment, and ends the read if its deadline has passed. */

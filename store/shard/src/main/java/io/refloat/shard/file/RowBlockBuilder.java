@@ -9,7 +9,7 @@ import io.refloat.shard.cells.StoredCell;
  * where they lie; LZ4 takes care of shared prefixes.
  *
  * <pre>
- * block = cell..., position of every 16th cell..., count of those
+ * block = cell..., positions of some cells..., count of those
  * cell  = tag, row or its position, family + 1, qualifier, timestamp, epoch, counter,
  *         limits version if not 0, length of the value if it is chunked, value or its places
  * </pre>
@@ -23,11 +23,16 @@ final class RowBlockBuilder {
 
   private static final int CELLS_PER_MARK = 16;
 
+  /** A search misses the processor's cache at each large cell that it passes, so those get more. */
+  private static final int BYTES_PER_MARK = 640;
+
   private final ByteWriter out = new ByteWriter(256);
   private final ByteWriter marks = new ByteWriter(64);
   private final StoredCell last = new StoredCell();
   private int cells;
   private int rowPosition;
+  private int markedCell;
+  private int markedPosition;
 
   /** Adds a cell with the key of {@code cell}, and says whether it begins a row in this block. */
   boolean add(StoredCell cell, ByteReader value) {
@@ -40,7 +45,11 @@ final class RowBlockBuilder {
   }
 
   private boolean add(StoredCell cell, int form, ByteReader value) {
-    if (cells % CELLS_PER_MARK == 0) {
+    if (cells == 0
+        || cells - markedCell == CELLS_PER_MARK
+        || out.size() - markedPosition >= BYTES_PER_MARK) {
+      markedCell = cells;
+      markedPosition = out.size();
       marks.writeInt(out.size());
     }
     boolean newRow = cells == 0 || !cell.hasRowOf(last);

@@ -1,5 +1,8 @@
 package io.refloat.shard.read;
 
+import io.refloat.shard.cells.CellBounds;
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.FamilySpec;
@@ -8,6 +11,7 @@ import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -94,6 +98,16 @@ public final class ReadPlan {
     byte[] from = Arrays.compareUnsigned(qualifier, range.start()) < 0 ? range.start() : qualifier;
     byte[] first = part.qualifiers() == null ? from : part.qualifiers().ceiling(from);
     return first != null && range.endsAfter(first, 0, first.length) ? first : null;
+  }
+
+  /** Expired puts are in demand: a read must know that it has hidden them. */
+  void narrow(List<CellCursor> sources) {
+    long families = selection.families().isEmpty() && selection.columns().isEmpty() ? -1 : 0;
+    for (int family : parts.keySet()) {
+      families |= CellBounds.bitOf(family);
+    }
+    var demand = new CellDemand(families, selection.fromMicros());
+    sources.forEach(it -> it.narrowTo(demand));
   }
 
   public Expiry expiry() {

@@ -25,6 +25,7 @@ public final class Reads {
       ReadPlan plan,
       long maxBytes,
       ReadScope scope) {
+    plan.narrow(sources);
     var cursor = new MergedCursor(sources, beforeRow);
     return new RowReader(cursor, plan, beforeRow, maxBytes, scope).read();
   }
@@ -47,6 +48,9 @@ public final class Reads {
       ReadScope scope) {
     KeyRange range = scan.range().intersect(shard);
     StoredCell start = StoredCell.beforeRow(range.start());
+    if (!scan.reversed()) {
+      plan.narrow(sources); // in reverse, each row would skip the same blocks again
+    }
     RowWalk walk =
         scan.reversed()
             ? new RowWalk.Reverse(sources, range, scope)

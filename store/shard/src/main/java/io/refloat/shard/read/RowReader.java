@@ -55,6 +55,7 @@ final class RowReader {
   private long bytes;
   private long uncharged;
   private int columns;
+  private long deadCells;
   private boolean cut;
   private boolean cutWithinColumn;
 
@@ -116,6 +117,7 @@ final class RowReader {
       }
     }
     noteMoves();
+    scope.noteDeadCells(deadCells - cells.size());
     settle();
     return new ResultRow(row.copyRow(), cells, cut);
   }
@@ -145,7 +147,12 @@ final class RowReader {
         StoredCell end = cell.afterScopeOf(CellType.DELETE_COLUMN);
         var column = new Column(part.family().name(), qualifier);
         versions.beginColumn();
+        int before = cells.size();
         readVersions(part, versions, column, end, passTombstones(CellType.DELETE_COLUMN, deleted));
+        if (cells.size() > before) {
+          columns++;
+          lastFamily = family;
+        }
         cursor.seek(end);
       }
     }
@@ -167,12 +174,13 @@ final class RowReader {
       Sequence sequence = cell.sequence();
       changed |= asOf.isBefore(sequence);
       if (sequence.isBefore(deleted)) {
+        deadCells++;
         cursor.nextAfterHidden(deleted, end);
         continue;
       }
-      if (!plan.expiry().hidesByHorizon(cell)
-          && versions.isVisible(cell)
-          && !plan.isTooNew(cell.timestamp())) {
+      if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
+        deadCells++;
+      } else if (!plan.isTooNew(cell.timestamp())) {
         cutWithinColumn =
             plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
         if (full || cutWithinColumn) {
@@ -181,19 +189,14 @@ final class RowReader {
         }
         taken++;
         if (returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom) {
-          charge(cell);
-          boolean picked = plan.tellsPicked() && cell.isPicked();
-          add(new ResultCell(column, cell.timestamp(), cell.copyValue(), picked));
+          take(column, cell);
         }
       }
+
       if (versions.isExhausted() || taken == plan.maxVersions()) {
         break;
       }
       cursor.next();
-    }
-    if (cells.size() > first) {
-      columns++;
-      lastFamily = part.family().id();
     }
   }
 
@@ -209,6 +212,13 @@ final class RowReader {
         : RowPosition.WHOLE_COLUMN;
   }
 
+  private void take(Column column, StoredCell put) {
+    charge(put);
+    add(
+        new ResultCell(
+            column, put.timestamp(), put.copyValue(), plan.tellsPicked() && put.isPicked()));
+  }
+
   private void noteMoves() {
     scope.noteMoves(cursor.moves() - movesNoted);
     movesNoted = cursor.moves();
@@ -220,6 +230,7 @@ final class RowReader {
     if (cell == null || cell.kind() != kind) {
       return deleted;
     }
+    deadCells++;
     Sequence latest = cell.sequence().max(deleted);
     changed |= asOf.isBefore(latest);
     StoredCell endOfScope = cell.afterScopeOf(kind);

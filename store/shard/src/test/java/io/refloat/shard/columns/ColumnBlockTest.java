@@ -66,7 +66,7 @@ class ColumnBlockTest {
     var random = new SplittableRandom(2);
     for (int trial = 0; trial < 1_000; trial++) {
       List<StoredCell> cells = cells(random);
-      int rows = (int) cells.stream().mapToInt(StoredCell::rowFrom).distinct().count();
+      int rows = (int) cells.stream().mapToInt(StoredCell::rowTo).distinct().count();
       var builder = new ColumnBlockBuilder(cells.getFirst().array(), rows, cells.size());
       cells.forEach(builder::add);
       byte[] block = builder.finish();
@@ -77,7 +77,17 @@ class ColumnBlockTest {
       assertThat(copies.stream().map(ColumnBlockTest::show).toList())
           .isEqualTo(cells.stream().map(ColumnBlockTest::show).toList());
       seekThrough(cells, block, random);
+      passOldPuts(cells, block, cells.get(random.nextInt(cells.size())).timestamp());
     }
+  }
+
+  private static void passOldPuts(List<StoredCell> cells, byte[] block, long from) {
+    var cursor = new ColumnBlockCursor(block);
+    var passed = new TreeSet<>(cells);
+    for (StoredCell cell = cursor.nextFrom(from); cell != null; cell = cursor.nextFrom(from)) {
+      passed.remove(cell);
+    }
+    assertThat(passed).allMatch(it -> it.kind() == CellType.PUT && it.timestamp() < from);
   }
 
   private static void seekThrough(List<StoredCell> cells, byte[] block, RandomGenerator random) {
