@@ -47,7 +47,7 @@ final class Incarnation {
   private final long number;
   private final Lifetime lifetime;
   private final WriteAheadLog log;
-  private final HostedShards shards = new HostedShards();
+  private final HostedShards shards;
   private final MemtableAccounting memory;
   private final MaintenanceScheduler upkeep;
   private final Checkpointer rounds;
@@ -63,6 +63,7 @@ final class Incarnation {
     ServerSettings settings = process.settings();
     ServerCounters counters = process.counters();
     this.number = number;
+    shards = new HostedShards(process.environment(), settings.timeouts().lag().dividedBy(2));
     lifetime =
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());

@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
@@ -17,12 +18,15 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.Inquiry;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +52,23 @@ class CommandTest {
           assertThat(server.command(oldOpen)).isEqualTo(FAILED);
 
           assertThat(server.valueOf(shard, "r")).isEqualTo("2");
+        });
+  }
+
+  @Test
+  void aRequestThatOvertakesTheCommandToOpenWaitsForIt() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          server.put(shard, "r", "1");
+          server.obey(shard.close());
+          var request = ReadRequest.newBuilder().setAcceptsParts(true);
+          request.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r"));
+
+          var reply = server.send(DataGrpc.getReadMethod(), request.build());
+          bed.simulation.driver().sleep(Duration.ofMillis(5));
+          server.obey(bed.assign(shard, server).open());
+
+          assertThat(reply.join().getResults(0).getRow().getCellsCount()).isOne();
         });
   }
 

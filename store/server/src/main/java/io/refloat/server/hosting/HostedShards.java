@@ -1,7 +1,9 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.Environment;
 import io.refloat.server.wal.WalPosition;
 import io.refloat.server.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -11,19 +13,56 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards of one incarnation, with at most one epoch of each. Reading takes no lock. */
 public final class HostedShards {
+  private static final int MOST_AWAITED = 1_024;
+
   private final Map<HostedShardId, HostedShard> byId = new ConcurrentHashMap<>();
+  private final Environment environment;
+  private final Duration newsMayLeadBy;
+
+  /** Requests have come for these before any command to open them. */
+  private final Map<HostedShardId, CompletableFuture<Boolean>> awaited = new ConcurrentHashMap<>();
+
+  /** A client may hear that a shard is here up to {@code newsMayLeadBy} before this server does. */
+  public HostedShards(Environment environment, Duration newsMayLeadBy) {
+    this.environment = environment;
+    this.newsMayLeadBy = newsMayLeadBy;
+  }
 
   public @Nullable HostedShard find(HostedShardId id) {
     return byId.get(id);
   }
 
   /**
-   * What a request to a shard that is opening should wait for, before it is tried once more. Null
-   * if it should not wait. It completes on a thread that must not be blocked, and never fails.
+   * What a request to a shard that is opening, or may be about to, should wait for, before it is
+   * tried once more. Null if it should not wait. It completes on a thread that must not be blocked,
+   * and never fails.
    */
   public @Nullable CompletableFuture<?> whenServing(HostedShardId id) {
     HostedShard shard = find(id);
-    return shard == null || shard.heldUntil().isDone() ? null : shard.heldUntil();
+    if (shard == null) {
+      return awaited.size() < MOST_AWAITED ? awaitCommand(id) : null;
+    }
+    return shard.heldUntil().isDone() ? null : shard.heldUntil();
+  }
+
+  private CompletableFuture<Boolean> awaitCommand(HostedShardId id) {
+    var fresh = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> known = awaited.putIfAbsent(id, fresh);
+    if (known != null) {
+      return known;
+    }
+    environment.after(find(id) == null ? newsMayLeadBy : Duration.ZERO, () -> stopAwaiting(id));
+    return fresh;
+  }
+
+  private void stopAwaiting(HostedShardId id) {
+    CompletableFuture<Boolean> held = awaited.remove(id);
+    HostedShard shard = find(id);
+    if (held != null && shard != null) {
+      shard.heldUntil().thenAccept(held::complete);
+    } else if (held != null) {
+      held.complete(false);
+    }
   }
 
   /** Includes every shard that is here for the whole of the iteration. */
@@ -49,6 +88,7 @@ public final class HostedShards {
 
   void add(HostedShard shard) {
     byId.put(shard.id(), shard);
+    stopAwaiting(shard.id());
   }
 
   void remove(HostedShard shard) {

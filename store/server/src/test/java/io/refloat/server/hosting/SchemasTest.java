@@ -11,6 +11,7 @@ import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ToldTime;
 import io.refloat.shard.model.Schema;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class SchemasTest {
           var schemas = new Schemas(clock);
           var table = TableSchema.newBuilder().setId(1);
           table.addFamiliesBuilder().setName("f").addFormerBuilder().setMaxAgeMicros(HOUR_MICROS);
-          schemas.adopt(List.of(table.build()), new HostedShards());
+          schemas.adopt(List.of(table.build()), new HostedShards(node, Duration.ZERO));
           Supplier<Schema> schema = requireNonNull(schemas.follow(1));
 
           clock.adjust(
