@@ -55,3 +55,9 @@ The history of edits in a dead log cannot be kept that way. A range delete there
 
 `SnapshotTrial` keeps incrementing rows while one operation runs beside a split or merge. Every increment must then count exactly once, in the table or in the snapshot. That one sum catches a lost write, a row that was not deleted, and a retry that was applied again.
 It runs in each seed of the simulation (`--only snapshots`) and in `drill chaos --extras snapshots`. The simulation's watchdog checks all the while that no named file is missing, and at the end that none is left over.
+
+## A wrong answer that the first version gave
+
+A row of several replies is read [as of its first piece](wide-rows.md), and the server looks for later edits or later files to tell whether it has changed. A range delete leaves neither. So a `get` that spanned a truncate returned one column of four.
+It was found by asking what else assumes that rows change only by edits. Files are exchanged only while a shard is closed, so the rest of a row is now refused in any other epoch, and the client begins the row again.
+Tables with a limit on age had that rule already. `WideRowInstantTest` has the case.

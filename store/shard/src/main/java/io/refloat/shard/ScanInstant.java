@@ -98,14 +98,19 @@ final class ScanInstant {
   boolean isSpoiled(List<SortedFile> files, long agreedMicros) {
     return altered
         || (!readsKept
-            && (mayHaveDroppedExpiredCells(agreedMicros) || mayHaveMissedADelete(files)));
+            && (wasReopened()
+                || mayHaveDroppedExpiredCells(agreedMicros)
+                || mayHaveMissedADelete(files)));
   }
 
-  /** Rewrites go by the agreed time, and that of an earlier owner is not known. */
+  /** While a shard is closed, its rows can be deleted or put back with no edit to show for it. */
+  private boolean wasReopened() {
+    return firstPiece != null && firstPiece.epoch() != epoch;
+  }
+
+  /** Rewrites go by the agreed time. */
   private boolean mayHaveDroppedExpiredCells(long agreedMicros) {
-    return expiry().schema().limitsAge()
-        && firstPiece != null
-        && (agreedMicros > firstMicros || firstPiece.epoch() != epoch);
+    return expiry().schema().limitsAge() && firstPiece != null && agreedMicros > firstMicros;
   }
 
   /**

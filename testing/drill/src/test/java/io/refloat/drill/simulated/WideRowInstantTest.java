@@ -52,14 +52,24 @@ class WideRowInstantTest {
         });
   }
 
+  @Test
+  void soAreThoseOfATableThatIsTruncated() {
+    assertAllOrNothing(
+        List.of(Family.named("f")), cluster -> run(cluster, OperationRequest.truncateTable("t")));
+  }
+
   private static void run(PlainCluster cluster, OperationRequest operation) {
     cluster.client.admin().run(operation);
   }
 
   private static void assertAllOrNothing(PlainCluster.Script betweenPieces) {
+    assertAllOrNothing(FAMILIES, betweenPieces);
+  }
+
+  private static void assertAllOrNothing(List<Family> families, PlainCluster.Script betweenPieces) {
     PlainCluster.run(
         cluster -> {
-          run(cluster, createTable("t", FAMILIES, List.of()));
+          run(cluster, createTable("t", families, List.of()));
           RowChange change = RowChange.of(ROW);
           for (int column = 0; column < COLUMNS; column++) {
             change.put("f", copyFromUtf8("q" + column), ByteString.copyFrom(new byte[1 << 20]));
