@@ -50,6 +50,16 @@ With file nodes on other machines, none of them is 0.3 s early or ahead.
 | 9309 | Without power for 1.1 s | 3.5 s | 3.8 s |
 | 9329 | Paused | none | 22.2 s |
 
-In each, storage took the coordinator's log while no other machine showed a clock, as HDFS would. One cure was not tried: no cold start while that is so. It would stop a server that is really the last from serving such tables.
+In each, storage took the coordinator's log while no other machine showed a clock, as HDFS would. We built two cures for that in "Hold a cold start to another machine's clock, or make none", and took them out in "Let the last machine make its cold start again".
+
+| cure | the three seeds | what it broke |
+|---|---|---|
+| A. No cold start while a file node is silent and no other machine answers | 9306 is not early, but 45 s late. 9309 is 3.4 s early, and 9329 is 15 s ahead | See the third row |
+| B. With no majority of wall clocks, another machine's limits the cold start | No gain: 8.4 and 3.2 s early, and 9329 is 59 s ahead | No existing test of time |
+| Both | 9306 and 9309 are not early. 9329 is 59 s ahead, which we did not trace | Three cases of `RunningTimeWithFileNodesTest`, such as `theFirstMachineToComeBackLeavesNoTimestampsAheadAndTheOthersSetTheTimeRightAtOnce`. A sound machine that is alone opens no shard, or refuses tables with a limit on age, for over 60 s |
+| A, also where storage has no clocks | Not run | In `aFastClockThatNoOtherAnswersExpiresNothingEarly` the last machine takes no write in 60 s, before any clock is faulty |
+
+So a lone machine either believes its clock or stops serving. One doubt is left: in these simulations storage goes on taking logs after its file nodes have died, which the real file service cannot do.
+There a lone machine has no log and makes no cold start, so these seeds and the price of A may both belong to HDFS alone. That was not tried with real processes.
 
 **Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes. `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.

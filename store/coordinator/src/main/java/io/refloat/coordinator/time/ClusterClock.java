@@ -13,14 +13,12 @@ import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.ProcessClocks;
-import io.refloat.environment.clock.Voice;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -228,9 +226,7 @@ final class ClusterClock {
             ? new ColdStart.Origin(most.map(Consensus::offsetMicros).orElse(tally.earliest()), true)
             : spell.originBy(
                 anchored.voices(readings),
-                most.map(Consensus::offsetMicros)
-                    .or(() -> latestOtherWall(readings))
-                    .map(it -> it - vote.steps().shiftMicros()),
+                most.map(it -> it.offsetMicros() - vote.steps().shiftMicros()),
                 now.monotonic());
     Duration patience = timeouts.clockCatchUp();
     if (awaitsAServer && !anchored.voices(readings).isEmpty()) {
@@ -244,16 +240,14 @@ final class ClusterClock {
   }
 
   /**
-   * Whether storage, which takes this coordinator's log, has clocks that did not answer, and nor
-   * did any other machine. This clock may then be fast, and must make no cold start. The only
-   * machine of a cluster waits just for answers that were too slow.
+   * Whether storage, which takes this coordinator's log, was too slow for the round, and so was
+   * every other machine. That is how it looks to a fast clock, which must then make no cold start.
    */
-  boolean hearsNoOtherMachine(Round round, List<ClockReading> readings, int storageNodesAsked) {
+  boolean isTooSlowToHear(Round round, List<ClockReading> readings, int storageNodesAsked) {
     String machine = anchored.ownReading().machine();
     return readings.stream().filter(ClockReading::isStorage).count() < storageNodesAsked
         && readings.stream().allMatch(it -> it.machine().equals(machine))
-        && (electorate.machines() > 1
-            || clocks.monotonic() - round.asked().monotonic() > limits.lead());
+        && clocks.monotonic() - round.asked().monotonic() > limits.lead();
   }
 
   void becameDurable(TimeRecord record) {
@@ -281,19 +275,6 @@ final class ClusterClock {
         .setSteps(TimeWire.encode(durable.steps()))
         .setRecordedRunningMicros(durable.runningMicros())
         .build();
-  }
-
-  /**
-   * Two machines have no majority if one is fast. The other's wall clock must then hold it back.
-   */
-  private Optional<Long> latestOtherWall(List<ClockReading> readings) {
-    ClockReading own = anchored.ownReading();
-    String source =
-        anchored.voices(readings).stream().map(Voice::machine).findFirst().orElse(own.machine());
-    return Stream.concat(Stream.of(own), readings.stream())
-        .filter(it -> electorate.machines() > 1 && !it.machine().equals(source))
-        .map(it -> it.wallOffset().most())
-        .max(Long::compare);
   }
 
   private TimeRecord startCold(ColdStart.Origin origin, Tally tally, Stakes stakes) {

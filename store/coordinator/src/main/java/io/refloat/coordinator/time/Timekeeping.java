@@ -182,7 +182,7 @@ public final class Timekeeping {
                           if (result.isDecided()) {
                             decided(transaction, round, answered(asked, result), isForNewcomers);
                           } else if (!clock()
-                              .hearsNoOtherMachine(round, result.readings(), ofStorage)) {
+                              .isTooSlowToHear(round, result.readings(), ofStorage)) {
                             failed(transaction, round, result, answered(asked, result).keySet());
                           }
                         }));

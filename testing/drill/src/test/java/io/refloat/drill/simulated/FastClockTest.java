@@ -76,17 +76,6 @@ class FastClockTest {
         });
   }
 
-  /** In each, a fast coordinator's wait ran out while the other of two machines was away. */
-  @ParameterizedTest
-  @ValueSource(longs = {9306, 9309})
-  void oneThatHearsNoFileNodeOfAnotherMachineMakesNoColdStart(long seed) {
-    TimeErrors.Worst worst =
-        MixedFaultsRun.of(seed, MixedFaultsRun.World.RATES, Storage.ON_THE_SAME_MACHINES);
-
-    assertThat(worst.early()).isLessThanOrEqualTo(2_000);
-    assertThat(worst.ahead()).isLessThanOrEqualTo(5_000);
-  }
-
   private static void expiresNothingEarlyWhileCutOff(int machines, int index) {
     run(
         machines,
