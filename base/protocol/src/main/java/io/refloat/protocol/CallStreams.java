@@ -27,15 +27,15 @@ final class CallStreams {
           "refloat.files.Catalog/Heartbeat",
           "refloat.files.Copies/Follow");
 
-  /** Called for every few reads or writes. A node of version 5 has no streams for them. */
-  private static final Set<String> FROM_VERSION_6 =
+  /** Tiny calls for which clients' requests wait. A node of version 5 has no streams for them. */
+  private static final Set<String> CHECKS =
       Set.of("refloat.files.Copies/Confirm", "refloat.control.Hosting/Witness");
 
   private CallStreams() {}
 
   /** Whether a caller uses the stream that a port {@linkplain #mayShare offers}. */
   static boolean shares(MethodDescriptor<?, ?> method, VersionGate version) {
-    return FROM_VERSION_6.contains(method.getFullMethodName())
+    return CHECKS.contains(method.getFullMethodName())
         ? version.allows(ClusterVersion.V6)
         : mayShare(method);
   }
@@ -47,7 +47,12 @@ final class CallStreams {
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
         || CEASELESS.contains(method.getFullMethodName())
-        || FROM_VERSION_6.contains(method.getFullMethodName());
+        || CHECKS.contains(method.getFullMethodName());
+  }
+
+  /** Whether it may use {@link LoopConnections}. An append must not wait behind clients. */
+  static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
+    return CHECKS.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -8,8 +9,10 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 
@@ -20,12 +23,21 @@ import java.util.concurrent.Executor;
 final class EventLoops {
   private EventLoops() {}
 
+  /** Loops on which clients' requests arrive. */
+  static final class Serving extends MultiThreadIoEventLoopGroup {
+    static final Class<? extends Channel> OUTGOING =
+        Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+
+    private Serving(String name) {
+      super(
+          new DefaultThreadFactory(name, true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+  }
+
   /** For the calls that a process answers. */
   static final class Port {
-    static final EventLoopGroup GROUP =
-        new MultiThreadIoEventLoopGroup(
-            new DefaultThreadFactory("port-loop", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    static final EventLoopGroup GROUP = new Serving("port-loop");
     static final Class<? extends ServerChannel> SOCKET =
         Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
 
@@ -34,10 +46,7 @@ final class EventLoops {
 
   /** For the connections whose certificate is a client's. */
   static final class Clients {
-    static final EventLoopGroup GROUP =
-        new MultiThreadIoEventLoopGroup(
-            new DefaultThreadFactory("client-loop", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    static final EventLoopGroup GROUP = new Serving("client-loop");
 
     private Clients() {}
   }

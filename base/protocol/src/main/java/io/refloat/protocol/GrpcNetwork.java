@@ -29,6 +29,7 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -77,6 +78,8 @@ public final class GrpcNetwork implements Network {
   private final VersionGate version;
   private final ClusterGuard guard;
   private final PeerPaths paths;
+  private final LoopConnections<Peer> loopConnections =
+      new LoopConnections<>(this::openOnLoop, Peer::new);
   private volatile Set<Address> controlPeers = Set.of();
   private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
@@ -129,9 +132,25 @@ public final class GrpcNetwork implements Network {
         || LargeRequestAdmission.isLarge(request)) {
       return callAlone(peer(to), method, request, timeout);
     }
-    return peer(to)
-        .ask(method, CallStreams.encode(request), timeout)
+    return ask(to, method, CallStreams.encode(request), timeout)
         .thenApply(reply -> CallStreams.decode(method.getResponseMarshaller(), reply));
+  }
+
+  private CompletableFuture<ByteString> ask(
+      Address to, MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+    boolean mayBeNear = CallStreams.mayUseClientsLoops(method) && !paths.isRelayed(to);
+    Peer near = mayBeNear ? loopConnections.ofThisLoop(to) : null;
+    if (near == null) {
+      return peer(to).ask(method, request, timeout);
+    }
+    return near.ask(method, request, timeout)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null
+                  && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                loopConnections.drop(near);
+              }
+            });
   }
 
   private static <Q, R> CompletableFuture<R> callAlone(
@@ -305,6 +324,19 @@ public final class GrpcNetwork implements Network {
     } else if (lendsLoops) {
       builder.eventLoopGroup(EventLoops.Callers.GROUP).channelType(EpollSocketChannel.class);
     }
+    return open(builder, socket, peer);
+  }
+
+  private ManagedChannel openOnLoop(Address peer, EventLoop loop) {
+    NettyChannelBuilder builder =
+        channelFor(peer, tls)
+            .eventLoopGroup(loop)
+            .channelType(EventLoops.Serving.OUTGOING)
+            .idleTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
+    return open(builder, peer, peer);
+  }
+
+  private ManagedChannel open(NettyChannelBuilder builder, Address socket, Address peer) {
     builder
         .directExecutor()
         // A second delivery could be applied although the first was refused.
@@ -359,6 +391,7 @@ public final class GrpcNetwork implements Network {
   @Override
   public void close() {
     paths.close();
+    loopConnections.close();
   }
 
   /** A connection that closes under a write is UNKNOWN to gRPC, and as broken as any to us. */

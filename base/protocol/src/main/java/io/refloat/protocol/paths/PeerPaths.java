@@ -74,6 +74,12 @@ public final class PeerPaths implements AutoCloseable {
     return pathTo(peer);
   }
 
+  /** Whether the peer is reached only through another. */
+  public boolean isRelayed(Address peer) {
+    PeerPath known = byAddress.get(peer);
+    return known != null && known.isRelayed();
+  }
+
   private PeerPath pathTo(Address peer) {
     PeerPath path = byAddress.computeIfAbsent(peer, this::add);
     if (closed) {
