@@ -2,7 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.ReadScope;
-import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.run.SortedRun;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ record ImmutableMemtables(
 
   /** A table that takes no more edits, though its last may still be in flight. */
   record Frozen(
-      SkipListMemtable table, long after, long through, CompletableFuture<Outcome> lastEdit) {}
+      LiveMemtable table, long after, long through, CompletableFuture<Outcome> lastEdit) {}
 
   private ImmutableMemtables(List<SortedRun> runs, List<Frozen> frozen, long takenThrough) {
     this(runs, frozen, takenThrough, heapBytesOf(runs, frozen));

@@ -2,8 +2,8 @@ package io.refloat.shard;
 
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.memtable.Memtable;
-import io.refloat.shard.memtable.SkipListMemtable;
 import io.refloat.shard.run.SortedRun;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,13 +20,13 @@ import java.util.stream.Stream;
  * @param readers counts the reads of these sources, and of all since something stored last left
  */
 record ReadView(
-    SkipListMemtable live,
+    LiveMemtable live,
     ImmutableMemtables unflushed,
     RecoveredEdits inherited,
     List<SortedFile> files,
     ReaderCount readers) {
 
-  ReadView withFrozen(ImmutableMemtables.Frozen table, SkipListMemtable fresh) {
+  ReadView withFrozen(ImmutableMemtables.Frozen table, LiveMemtable fresh) {
     return new ReadView(fresh, unflushed.withFrozen(table), inherited, files, readers);
   }
 

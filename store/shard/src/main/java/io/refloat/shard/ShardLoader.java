@@ -3,7 +3,7 @@ package io.refloat.shard;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.CompactionScope;
 import io.refloat.shard.file.SortedFile;
-import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
@@ -69,7 +69,7 @@ final class ShardLoader {
     for (ReplaySource inheritance : inheritances) {
       replayTail(inheritance, replay, filed);
     }
-    var live = new SkipListMemtable(opening.epoch());
+    var live = new LiveMemtable(opening.epoch());
     return new ReadView(
         live, ImmutableMemtables.NONE, replay.finish(), recorded, new ReaderCount());
   }

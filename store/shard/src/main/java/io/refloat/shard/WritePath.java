@@ -11,7 +11,7 @@ import io.refloat.shard.edit.HorizonEdit;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.WriteHistorySnapshot;
-import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Epoch;
@@ -286,9 +286,9 @@ final class WritePath {
     lock.lock();
     try {
       if (lastCounter > frozenThrough) {
-        SkipListMemtable table = contents.current().live();
+        LiveMemtable table = contents.current().live();
         var frozen = new ImmutableMemtables.Frozen(table, frozenThrough, lastCounter, lastEdit);
-        var fresh = new SkipListMemtable(epoch);
+        var fresh = new LiveMemtable(epoch);
         contents.replace(sources -> sources.withFrozen(frozen, fresh));
         frozenThrough = lastCounter;
       }

@@ -10,7 +10,7 @@ import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
-import io.refloat.shard.memtable.SkipListMemtable;
+import io.refloat.shard.memtable.LiveMemtable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
@@ -66,9 +66,9 @@ class ShardBenchmark {
         Stream.generate(() -> fill(cluster, keys, EDITS / shards)).limit(shards).toList();
     System.out.printf("  write: %d ns an edit%n", (System.nanoTime() - start) / EDITS);
     time(
-        "insert into a skip list",
+        "insert into a live table",
         1,
-        () -> logs.forEach(log -> log.edits().forEach(new SkipListMemtable(log.epoch())::add)));
+        () -> logs.forEach(log -> log.edits().forEach(new LiveMemtable(log.epoch())::add)));
     List<ShardRecord> records =
         logs.stream()
             .map(log -> new DeadEpoch(log.epoch(), KeyRange.ALL, 0, List.of(), log.edits()))

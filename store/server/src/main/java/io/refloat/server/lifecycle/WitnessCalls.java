@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** Whom a server asks for their clocks. The list outlasts the coordinator that gave it. */
@@ -53,6 +54,10 @@ public final class WitnessCalls {
     this.environment = environment;
     this.timeouts = timeouts;
     this.silence = silence;
+  }
+
+  Executor afterTurn() {
+    return network.afterTurn(environment);
   }
 
   void take(ClusterTime time) {

@@ -198,7 +198,7 @@ public final class Witnesses implements AutoCloseable {
               roundTimes.record(environment.since(began));
               round.complete(isConfirmed && !clock.isExpiryOverdue());
               if (isNextDue()) {
-                environment.start("compare-clocks", this::begin);
+                calls.afterTurn().execute(this::begin);
               }
             });
   }

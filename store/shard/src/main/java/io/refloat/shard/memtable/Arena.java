@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Bytes that are only added to, in chunks that grow with the whole, so that a quiet table stays
  * small. One thread writes; others may read what it has published to them.
  */
-final class Arena {
+final class Arena implements ArenaChunks {
   private static final int SMALLEST_CHUNK = 512;
 
   /** Below the size at which G1 gives an array whole regions of its own. */
@@ -59,7 +59,8 @@ final class Arena {
     return count - 1;
   }
 
-  byte[] chunk(int number) {
+  @Override
+  public byte[] chunk(int number) {
     return chunks[number];
   }
 

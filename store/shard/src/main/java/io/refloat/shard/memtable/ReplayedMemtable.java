@@ -22,7 +22,7 @@ public final class ReplayedMemtable implements Memtable {
   private final long heapBytes;
 
   private ReplayedMemtable(Builder builder) {
-    chunks = new ArenaChunks(builder.chunks);
+    chunks = ArenaChunks.of(builder.chunks);
     addresses = builder.sortedAddresses(chunks);
     newest = new Sequence(builder.newestEpoch, builder.newestCounter);
     heapBytes = builder.heapBytes();

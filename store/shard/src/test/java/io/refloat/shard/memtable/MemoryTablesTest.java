@@ -1,6 +1,7 @@
 package io.refloat.shard.memtable;
 
 import static io.refloat.shard.fixture.Words.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterInstant;
@@ -15,8 +16,10 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Epoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +59,7 @@ class MemoryTablesTest {
 
   @Test
   void sortingInBulkGivesTheOrderThatInsertingDoes() {
-    var live = new SkipListMemtable(new Epoch(1));
+    var live = new LiveMemtable(new Epoch(1));
     var replayed = new ReplayedMemtable.Builder();
     for (int counter = 1; counter <= EDITS; counter++) {
       byte[] edit = edit(counter);
@@ -71,7 +74,7 @@ class MemoryTablesTest {
 
   @Test
   void aReaderSeesExactlyTheEditsUpToItsCounterWhileTheTableGrows() throws Exception {
-    var table = new SkipListMemtable(new Epoch(1));
+    var table = new LiveMemtable(new Epoch(1));
     var added = new AtomicInteger();
     Background<Void> writer =
         Background.run(
@@ -88,5 +91,25 @@ class MemoryTablesTest {
       assertThat(walk(table, through)).hasSize(through);
     } while (through < EDITS);
     writer.result();
+  }
+
+  @Test
+  void seeksInEitherDirectionFindWhatASortedSetDoes() {
+    var table = new LiveMemtable(new Epoch(1));
+    var rows = new TreeSet<byte[]>(Arrays::compareUnsigned);
+    for (int counter = 1; counter <= EDITS; counter++) {
+      table.add(edit(counter));
+    }
+    CellCursor cursor = table.cursor(EDITS);
+    for (StoredCell cell = cursor.seek(new StoredCell()); cell != null; cell = cursor.next()) {
+      rows.add(cell.copyRow());
+    }
+
+    for (int i = 0; i < EDITS / 4; i++) {
+      byte[] row = row().getBytes(UTF_8);
+      StoredCell found = cursor.seek(StoredCell.beforeRow(row));
+      assertThat(found == null ? null : found.copyRow()).isEqualTo(rows.ceiling(row));
+      assertThat(cursor.rewindBelow(StoredCell.beforeRow(row))).isEqualTo(rows.lower(row));
+    }
   }
 }

@@ -13,26 +13,27 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edits of one opening, indexed as they come by a skip list. One thread at a time adds, and
- * readers never wait for it.
+ * The edits of one opening, indexed as they come by a {@link CellTree}. One thread at a time adds,
+ * and readers never wait for it.
  */
-public final class SkipListMemtable implements Memtable {
+public final class LiveMemtable implements Memtable {
+  /** Two longs in a leaf, and a share of the rest of the tree. */
+  private static final int INDEX_BYTES_PER_CELL = 20;
+
   private final long epoch;
   private final Arena arena = new Arena();
-  private final SkipListNodes nodes = new SkipListNodes();
+  private final CellTree index = new CellTree(arena);
   private volatile long heapBytes;
   private volatile long lastCounter;
   private volatile long lastBackdated;
 
   // The writer's own.
-  private final int[] path = new int[SkipListNodes.LEVELS];
   private final StoredCell added = new StoredCell();
-  private final StoredCell scratch = new StoredCell();
   private final IntConsumer insertCell = this::insert;
   private long cells;
   private long highestTimestamp;
 
-  public SkipListMemtable(Epoch epoch) {
+  public LiveMemtable(Epoch epoch) {
     this.epoch = epoch.value();
   }
 
@@ -42,7 +43,7 @@ public final class SkipListMemtable implements Memtable {
     scanner.next();
     scanner.read(insertCell);
     lastCounter = scanner.counter();
-    heapBytes = arena.heapBytes() + nodes.heapBytes();
+    heapBytes = arena.heapBytes() + cells * INDEX_BYTES_PER_CELL;
   }
 
   /** Goes through the edits in order. For a table that takes no more. */
@@ -58,13 +59,8 @@ public final class SkipListMemtable implements Memtable {
   private void insert(int position) {
     EditFormat.readCell(arena.chunk(arena.lastChunk()), position, added);
     noteTimestamp(added);
-    search(added, scratch, path);
-    int height = nextHeight();
-    int node = nodes.add(arena.lastChunk(), position, added.rowBytesFrom(0), height);
-    for (int level = 0; level < height; level++) {
-      nodes.setLink(node, level, nodes.link(path[level], level));
-      nodes.setLink(path[level], level, node);
-    }
+    index.add(added, ArenaChunks.address(arena.lastChunk(), position));
+    cells++;
   }
 
   private void noteTimestamp(StoredCell cell) {
@@ -74,42 +70,6 @@ public final class SkipListMemtable implements Memtable {
       }
       highestTimestamp = Math.max(highestTimestamp, cell.timestamp());
     }
-  }
-
-  /** Each level has a quarter of the nodes of the one below, chosen by hashing their count. */
-  private int nextHeight() {
-    long hash = ++cells * 0x9E3779B97F4A7C15L;
-    hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
-    return Math.min(SkipListNodes.LEVELS, 1 + Long.numberOfLeadingZeros(hash) / 2);
-  }
-
-  /** Returns the first node not before {@code key}, and notes the last one before at each level. */
-  private int search(StoredCell key, StoredCell view, int @Nullable [] before) {
-    long prefix = key.rowBytesFrom(0);
-    int node = SkipListNodes.HEAD;
-    int notBefore = SkipListNodes.HEAD;
-    for (int level = SkipListNodes.LEVELS - 1; level >= 0; level--) {
-      int next = nodes.link(node, level);
-      while (next != SkipListNodes.HEAD
-          && next != notBefore
-          && compare(next, prefix, key, view) < 0) {
-        node = next;
-        next = nodes.link(node, level);
-      }
-      notBefore = next;
-      if (before != null) {
-        before[level] = node;
-      }
-    }
-    return notBefore;
-  }
-
-  private int compare(int node, long keyPrefix, StoredCell key, StoredCell view) {
-    int order = Long.compareUnsigned(nodes.rowPrefix(node), keyPrefix);
-    if (order != 0) {
-      return order;
-    }
-    return EditFormat.compare(arena.chunk(nodes.chunk(node)), nodes.position(node), key, view);
   }
 
   @Override
@@ -125,7 +85,7 @@ public final class SkipListMemtable implements Memtable {
   private final class Cursor implements CellCursor {
     private final StoredCell cell = new StoredCell();
     private final long through;
-    private int node;
+    private final CellTree.Position position = index.new Position();
 
     Cursor(long through) {
       this.through = through;
@@ -133,28 +93,27 @@ public final class SkipListMemtable implements Memtable {
 
     @Override
     public @Nullable StoredCell seek(StoredCell key) {
-      return visibleFrom(search(key, cell, null));
+      return visibleFrom(position.seek(key, cell));
     }
 
     @Override
     public @Nullable StoredCell next() {
-      return visibleFrom(nodes.link(node, 0));
+      return visibleFrom(position.next());
     }
 
     @Override
     public byte @Nullable [] rewindBelow(StoredCell beforeRow) {
-      var before = new int[SkipListNodes.LEVELS];
-      search(beforeRow, cell, before);
-      if (before[0] == SkipListNodes.HEAD) {
+      long before = position.lastBefore(beforeRow, cell);
+      if (before == CellTree.NONE) {
         return null;
       }
-      EditFormat.readRow(arena.chunk(nodes.chunk(before[0])), nodes.position(before[0]), cell);
+      arena.readRow(before, cell);
       return cell.copyRow();
     }
 
-    private @Nullable StoredCell visibleFrom(int first) {
-      for (node = first; node != SkipListNodes.HEAD; node = nodes.link(node, 0)) {
-        EditFormat.readCell(arena.chunk(nodes.chunk(node)), nodes.position(node), cell);
+    private @Nullable StoredCell visibleFrom(long first) {
+      for (long at = first; at != CellTree.NONE; at = position.next()) {
+        arena.readCell(at, cell);
         if (cell.counter() <= through) {
           return cell;
         }
