@@ -27,17 +27,21 @@ final class CallStreams {
           "refloat.files.Catalog/Heartbeat",
           "refloat.files.Copies/Follow");
 
-  /** Tiny calls for which clients' requests wait. A node of version 5 has no streams for them. */
+  /** Tiny calls for which clients' requests wait. */
   private static final Set<String> CHECKS =
       Set.of("refloat.files.Copies/Confirm", "refloat.control.Hosting/Witness");
 
+  private static final String READS_OF_BLOCKS = "refloat.files.Copies/ReadMany";
+
   private CallStreams() {}
+
+  private static boolean hasNoStreamInVersion5(MethodDescriptor<?, ?> method) {
+    return mayUseClientsLoops(method) || READS_OF_BLOCKS.equals(method.getFullMethodName());
+  }
 
   /** Whether a caller uses the stream that a port {@linkplain #mayShare offers}. */
   static boolean shares(MethodDescriptor<?, ?> method, VersionGate version) {
-    return CHECKS.contains(method.getFullMethodName())
-        ? version.allows(ClusterVersion.V6)
-        : mayShare(method);
+    return hasNoStreamInVersion5(method) ? version.allows(ClusterVersion.V6) : mayShare(method);
   }
 
   /**
@@ -47,7 +51,7 @@ final class CallStreams {
   static boolean mayShare(MethodDescriptor<?, ?> method) {
     return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
         || CEASELESS.contains(method.getFullMethodName())
-        || CHECKS.contains(method.getFullMethodName());
+        || hasNoStreamInVersion5(method);
   }
 
   /** Whether it may use {@link LoopConnections}. An append must not wait behind clients. */

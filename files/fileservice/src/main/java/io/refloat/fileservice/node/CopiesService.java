@@ -130,7 +130,7 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getDeleteMethod(),
         DeleteCopiesRequest::getNode,
         request -> chores.answer(() -> delete(request)));
-    return routes;
+    return routes.add(CopiesGrpc.getReadManyMethod(), reads::readMany);
   }
 
   /** The calls that need gRPC's flow control. */
@@ -138,7 +138,6 @@ final class CopiesService implements AutoCloseable {
     return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
         .addMethod(WireBytes.APPEND, (call, headers) -> append(call))
         .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads::readOne))
-        .addMethod(CopiesGrpc.getReadManyMethod(), ServerCalls.asyncUnaryCall(reads::readMany))
         .build();
   }
 

@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.BufferShares;
+import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.files.ReadManyReply;
 import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
@@ -54,8 +55,14 @@ final class ReadCalls implements AutoCloseable {
     answer(observer, () -> read(request));
   }
 
-  void readMany(ReadManyRequest request, StreamObserver<ReadManyReply> observer) {
-    answer(observer, () -> readEach(request));
+  CompletableFuture<ReadManyReply> readMany(ReadManyRequest request) {
+    var reply = new TrackedReply<ReadManyReply>();
+    threads
+        .answer(() -> serve(() -> readEach(request), reply.sent()))
+        .handle(
+            (read, failure) ->
+                failure == null ? reply.complete(read) : reply.completeExceptionally(failure));
+    return reply;
   }
 
   boolean isBusy() {
