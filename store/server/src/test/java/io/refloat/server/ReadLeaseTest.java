@@ -204,6 +204,35 @@ class ReadLeaseTest {
   }
 
   @Test
+  void aColdReadIsConfirmedWhileItWaitsForItsBlockButNotAfterAFence() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          List<ShardRecord> shards = List.of(bed.newShardOn(server), bed.newShardOn(server));
+          for (ShardRecord shard : shards) {
+            server.put(shard, "r", "v");
+            server.obey(shard.flush(1));
+            bed.move(shard, server, server);
+          }
+          var files = new Gate(Call.READ_FILE, StorageLayout.SORTED_FILES);
+          var slow = new Fate.Succeed(Duration.ZERO, ofMillis(80));
+          server
+              .storage()
+              .inject((call, name) -> call == Call.APPEND ? slow : files.fateOf(call, name));
+
+          CompletableFuture<Got> before = server.readLater(shards.getFirst(), "r");
+          bed.sleep(ofMillis(200));
+          bed.fence(server.incarnation());
+          CompletableFuture<Got> after = server.readLater(shards.getLast(), "r");
+          assertThat(before).isNotDone();
+          files.open();
+
+          assertThat(before.join().hasRow()).isTrue();
+          assertThat(after.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
+        });
+  }
+
+  @Test
   void confirmationsAddNothingToTheLog() {
     Testbed.run(
         1,

@@ -194,6 +194,9 @@ final class CallRunner<A, R> {
         }
       }
       call.expect(waiting.size() + heldByShard.size());
+      if (!waiting.isEmpty()) {
+        operations.expectWaits();
+      }
       waiting.forEach(indexes -> leaveToWait(context, indexes));
       heldByShard.values().forEach(this::tryAgainAfter);
       return group::finish;
@@ -291,8 +294,10 @@ final class CallRunner<A, R> {
     void finish() {
       meter.trim();
       // Encoding a large reply would hold up the thread that hears from storage.
-      Executor encoder =
-          meter.reservedBytes() > ReadScope.MOST_BRIEF_BYTES ? scheduler::offload : Runnable::run;
+      boolean isLarge =
+          meter.reservedBytes() > ReadScope.MOST_BRIEF_BYTES
+              || begun.size() > RowOperations.MOST_IN_A_SMALL_CALL;
+      Executor encoder = isLarge ? scheduler::offload : Runnable::run;
       answers()
           .exceptionally(this::afterBug)
           .thenAcceptAsync(answers -> call.answer(indexes, answers, meter), encoder);

@@ -24,12 +24,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets and scans. The lease is confirmed after the data has been read, never before: the server may
- * be paused between any two steps.
+ * Gets and scans. No answer leaves until storage has confirmed, after its request arrived, that
+ * this server was not fenced. See journal/confirming-reads.md.
  */
 public final class ReadHandler {
   private static final Logger log = LoggerFactory.getLogger(ReadHandler.class);
@@ -68,40 +69,6 @@ public final class ReadHandler {
   private static <A> Supplier<A> begun(A answer, ReadScope scope) {
     CompletableFuture<Boolean> horizon = scope.horizon();
     return horizon == null ? () -> answer : new AfterHorizon<>(answer, horizon);
-  }
-
-  /** The answers, which have been read already, if the lease holds from now on. */
-  private <A> CompletableFuture<List<A>> confirm(
-      List<Supplier<A>> read, Function<A, Refusal> refusalOf, Function<Refusal, A> refused) {
-    List<A> answers = new ArrayList<>(read.size());
-    boolean needsLease = false;
-    for (Supplier<A> answer : read) {
-      answers.add(answer.get());
-      needsLease |= isFinal(refusalOf.apply(answers.getLast()));
-    }
-    if (!needsLease) {
-      return completedFuture(answers);
-    }
-    return mayAnswer(read)
-        .thenApply(
-            may ->
-                may
-                    ? answers
-                    : Collections.nCopies(answers.size(), refused.apply(RequestRefusals.NOT_HERE)));
-  }
-
-  private <A> CompletableFuture<Boolean> mayAnswer(List<Supplier<A>> read) {
-    var awaited = new ArrayList<CompletableFuture<Boolean>>();
-    for (Supplier<A> answer : read) {
-      if (answer instanceof AfterHorizon<A> it && !it.durable().getNow(false)) {
-        awaited.add(it.durable());
-      }
-    }
-    CompletableFuture<Boolean> all = awaited.isEmpty() ? lease.confirm() : lease.confirmByAppend();
-    for (CompletableFuture<Boolean> horizon : awaited) {
-      all = all.thenCompose(yes -> yes ? horizon : completedFuture(false));
-    }
-    return all;
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
@@ -190,7 +157,55 @@ public final class ReadHandler {
     return selection.getFamiliesCount() + selection.getColumnsCount();
   }
 
-  private final class Gets implements RowOperations<Got, ReadReply> {
+  private abstract class ConfirmedReads<A, R> implements RowOperations<A, R> {
+    private volatile @Nullable CompletableFuture<Boolean> confirmedAhead;
+
+    /** One round then serves the whole call, and overlaps its waits for storage. */
+    @Override
+    public void expectWaits() {
+      confirmedAhead = lease.confirmAhead();
+    }
+
+    /** The answers, which have been read already, once they are confirmed. */
+    CompletableFuture<List<A>> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf) {
+      List<A> answers = new ArrayList<>(read.size());
+      boolean needsLease = false;
+      for (Supplier<A> answer : read) {
+        answers.add(answer.get());
+        needsLease |= isFinal(refusalOf.apply(answers.getLast()));
+      }
+      if (!needsLease) {
+        return completedFuture(answers);
+      }
+      return mayAnswer(read)
+          .thenApply(
+              may ->
+                  may
+                      ? answers
+                      : Collections.nCopies(answers.size(), refused(RequestRefusals.NOT_HERE)));
+    }
+
+    private CompletableFuture<Boolean> mayAnswer(List<Supplier<A>> read) {
+      var awaited = new ArrayList<CompletableFuture<Boolean>>();
+      for (Supplier<A> answer : read) {
+        if (answer instanceof AfterHorizon<A> it && !it.durable().getNow(false)) {
+          awaited.add(it.durable());
+        }
+      }
+      CompletableFuture<Boolean> all = awaited.isEmpty() ? confirmation() : lease.confirmByAppend();
+      for (CompletableFuture<Boolean> horizon : awaited) {
+        all = all.thenCompose(yes -> yes ? horizon : completedFuture(false));
+      }
+      return all;
+    }
+
+    private CompletableFuture<Boolean> confirmation() {
+      CompletableFuture<Boolean> ahead = confirmedAhead;
+      return ahead == null ? lease.confirm() : ahead;
+    }
+  }
+
+  private final class Gets extends ConfirmedReads<Got, ReadReply> {
     private final List<Get> gets;
 
     Gets(List<Get> gets) {
@@ -220,7 +235,7 @@ public final class ReadHandler {
 
     @Override
     public CompletableFuture<List<Got>> finish(List<Supplier<Got>> begun) {
-      return confirm(begun, Got::getRefusal, this::refused);
+      return confirm(begun, Got::getRefusal);
     }
 
     @Override
@@ -239,7 +254,7 @@ public final class ReadHandler {
     }
   }
 
-  private final class ScanPage implements RowOperations<ScanReply, ScanReply> {
+  private final class ScanPage extends ConfirmedReads<ScanReply, ScanReply> {
     private final ScanRequest request;
 
     ScanPage(ScanRequest request) {
@@ -278,7 +293,7 @@ public final class ReadHandler {
 
     @Override
     public CompletableFuture<List<ScanReply>> finish(List<Supplier<ScanReply>> begun) {
-      return confirm(begun, ScanReply::getRefusal, this::refused);
+      return confirm(begun, ScanReply::getRefusal);
     }
 
     @Override

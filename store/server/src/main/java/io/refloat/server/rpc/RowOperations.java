@@ -36,7 +36,7 @@ interface RowOperations<A, R> {
 
   /** Whether it is likely to take less time than handing it to another thread would. */
   default boolean isSmall() {
-    return count() + parts() <= MOST_IN_A_SMALL_CALL;
+    return count() <= MOST_IN_A_SMALL_CALL && count() + parts() <= MOST_IN_A_SMALL_CALL;
   }
 
   /** Whether it goes on with work that has already waited its turn. */
@@ -51,6 +51,9 @@ interface RowOperations<A, R> {
    * @throws ReadScope.WouldWaitException having changed nothing
    */
   Supplier<A> begin(int index, ReadScope scope);
+
+  /** Says that some items are about to wait for storage or memory. Never blocks. */
+  default void expectWaits() {}
 
   /**
    * Gives the answers of items that have begun, once the log or the lease allows it. Never blocks,

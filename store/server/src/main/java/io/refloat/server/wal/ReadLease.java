@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a server that was replaced without knowing it from answering out of stale memory.
@@ -57,6 +58,14 @@ public final class ReadLease {
       log.commitFresh(); // so that a steady stream of reads never has to wait
     }
     return CompletableFuture.completedFuture(!lifetime.isOver());
+  }
+
+  /**
+   * The same for what a request that has arrived will read <em>later</em>: a yes shows that no heir
+   * had written when it arrived. Null with a lease, which usually costs nothing afterwards.
+   */
+  public @Nullable CompletableFuture<Boolean> confirmAhead() {
+    return lengthNanos == 0 ? confirm() : null;
   }
 
   /** The same for a read that has queued an edit, so that one trip to storage serves for both. */
