@@ -6,7 +6,7 @@
  * can log only until it is fenced. The heir then writes the cell anew. The round of confirmation
  * and the read are in any order, or overlap.
  *
- * Each #ifdef or #ifndef plants a mistake, which the search must find.
+ * Each switch plants a mistake, which the search must find.
  */
 mtype = { old, absent, new };
 
