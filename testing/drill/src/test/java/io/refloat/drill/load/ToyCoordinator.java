@@ -88,16 +88,7 @@ final class ToyCoordinator {
         var moved = shard.getValue().toBuilder().setIncarnation(server).setEpoch(++version);
         table.shards.put(shard.getKey(), moved.build());
       }
-      case HOLD_TABLE,
-          FLUSH_TABLE,
-          FINALIZE_UPGRADE,
-          COMPACT_TABLE,
-          DRAIN_SERVER,
-          UNDRAIN_SERVER,
-          SWITCH_AUTOMATION,
-          ABANDON_LOST,
-          KIND_NOT_SET ->
-          throw new IllegalArgumentException("not a toy's operation");
+      default -> throw new IllegalArgumentException("not a toy's operation");
     }
     return true;
   }
