@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  */
 final class LocalSite implements Site {
   private static final Duration AFTER_THE_RETURN = Duration.ofSeconds(3);
-  private static final Duration LONGEST_ELECTION = Duration.ofSeconds(20);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(20);
 
   private final DrillRun run;
   private final Stage stage;
@@ -80,10 +80,9 @@ final class LocalSite implements Site {
   }
 
   @Override
-  public void placeLeaders(Duration warmUp) throws IOException, InterruptedException {
-    if (loss.coordinator() != CoordinatorFate.NOT_KNOWN) {
-      Leaders.keepInPlace(run, stage, lost, loss.coordinator().lostLeaders(), warmUp);
-    }
+  public boolean placeLeaders(Duration warmUp) throws IOException, InterruptedException {
+    return loss.coordinator() != CoordinatorFate.NOT_KNOWN
+        && Leaders.keepInPlace(run, stage, lost, loss.coordinator().lostLeaders(), warmUp);
   }
 
   @Override
@@ -91,23 +90,27 @@ final class LocalSite implements Site {
     return election.isDone() ? Optional.of(election.join()) : Optional.empty();
   }
 
-  /** Each surviving member holds the question until it leads. */
   private CompletableFuture<Long> awaitElection() {
     var elected = new CompletableFuture<Long>();
-    var question =
-        LocateRequest.newBuilder().setWaitMillis((int) LONGEST_ELECTION.toMillis()).build();
-    for (Address member : catalog()) {
-      stage
-          .network()
-          .call(member, CatalogAdminGrpc.getLocateMethod(), question, LONGEST_ELECTION)
-          .thenAccept(
-              reply -> {
-                if (reply.getLeading()) {
-                  elected.complete(stage.load().now());
-                }
-              });
-    }
+    catalog().forEach(member -> askUntilOneLeads(member, elected));
     return elected;
+  }
+
+  /** A member holds the question until it leads, but only for a while. */
+  private void askUntilOneLeads(Address member, CompletableFuture<Long> elected) {
+    var question =
+        LocateRequest.newBuilder().setWaitMillis((int) ASK_TIMEOUT.toMillis() / 2).build();
+    stage
+        .network()
+        .call(member, CatalogAdminGrpc.getLocateMethod(), question, ASK_TIMEOUT)
+        .thenAccept(
+            reply -> {
+              if (reply.getLeading()) {
+                elected.complete(stage.load().now());
+              } else if (!elected.isDone()) {
+                askUntilOneLeads(member, elected);
+              }
+            });
   }
 
   @Override

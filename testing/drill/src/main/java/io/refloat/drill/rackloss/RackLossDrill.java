@@ -202,6 +202,9 @@ public final class RackLossDrill implements Drill {
           new Strike(run, site, servers, plan.sharedProbe(), audience)
               .carryOut(warmUp.afterTheFill());
       check(strike.blackout(), run.violations());
+      if (!site.catalog().isEmpty()) {
+        checkElection(strike, run.violations());
+      }
       run.pass(plan.timing().observe(), "live traffic without the lost nodes");
       long faultNanos = strike.blackout().faultNanos();
       repair = team.gather("the repair", Aftermath.Repair.class, watch.since(faultNanos));
@@ -224,6 +227,13 @@ public final class RackLossDrill implements Drill {
         .mapToLong(it -> it.getBlockCacheBytes() >> 20)
         .max()
         .orElse(0);
+  }
+
+  private void checkElection(Strike.Result strike, Violations violations) {
+    if (plan.loss().coordinator() == RackLossPlan.CoordinatorFate.LOST_WITH_THE_CATALOG_LEADER
+        && strike.electionNanos().filter(it -> it > strike.blackout().faultNanos()).isEmpty()) {
+      violations.add("no election followed the fault, so the catalog's leader was not lost");
+    }
   }
 
   private void check(Blackout blackout, Violations violations) {

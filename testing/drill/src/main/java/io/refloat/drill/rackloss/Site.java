@@ -30,7 +30,9 @@ interface Site {
   /**
    * Puts the leaders where the loss needs them, and lets {@code warmUp} pass if any had to move.
    */
-  default void placeLeaders(Duration warmUp) throws IOException, InterruptedException {}
+  default boolean placeLeaders(Duration warmUp) throws IOException, InterruptedException {
+    return false;
+  }
 
   /** When the catalog had a new leader, if the last loss is known to have taken its old one. */
   default Optional<Long> electionNanos() {

@@ -82,6 +82,10 @@ final class Strike {
 
       site.placeLeaders(warmUp);
       List<Probe> probes = prober.makeProbes(doomed);
+      // On a starved machine that burst of writes can itself bring on an election.
+      while (site.placeLeaders(warmUp)) {
+        probes = prober.makeProbes(doomed);
+      }
       List<InspectReply> before = session.inspector().survey(surveyed);
       Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
       run.step("before the fault, " + calm);

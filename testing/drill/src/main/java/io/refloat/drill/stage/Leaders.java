@@ -75,17 +75,20 @@ public record Leaders(Node coordinator, Optional<Node> catalog) {
 
   /**
    * The same just before a fault, with another warm-up after any restart. A starved cluster changes
-   * its leaders by itself, and the fault would then be of another kind.
+   * its leaders by itself, and the fault would then be of another kind. Says whether it had to
+   * restart any.
    */
-  public static void keepInPlace(
+  public static boolean keepInPlace(
       DrillRun run, Stage stage, List<Node> rack, Held wanted, Duration warmUp)
       throws IOException, InterruptedException {
-    for (int warmUps = 1; place(run, stage, rack, wanted); warmUps++) {
+    int warmUps = 1;
+    for (; place(run, stage, rack, wanted); warmUps++) {
       if (warmUps == MOST_WARM_UPS) {
         throw new IllegalStateException("the leaders keep changing, with no fault");
       }
       run.pass(warmUp, "live traffic, now that the leaders are in place again");
     }
+    return warmUps > 1;
   }
 
   /** The first rack, which has a node of every role, or else the last that has a server. */
