@@ -31,6 +31,25 @@ So no path can collide, later edits win, and the sweep needs one new line: it sp
 
 A failed backup removes its header, to free the name. A deposed coordinator that did so at once could delete what its successor had completed, so the failure is logged first.
 
+With the epoch left low, `BackupTest` finds wrong rows in the younger cluster. Without the sweep's line, a slow restore never opens its shards.
+
+## First timings
+
+These are seconds for the whole command, one run each. Ten nodes and the S3 server shared four cores of a machine whose load was about 70, where a command that does nothing took 1.1 to 1.7 s.
+The table had 385 MiB of random values in 24 files, and the pace was lifted. Both restored tables scanned the same as the original.
+
+| | folder | S3 on loopback |
+|---|---|---|
+| First backup | 4.8 | 13.1, with the SDK's loading |
+| Second, with nothing changed | 1.8 | 2.2 |
+| Verify | 1.7 | 6.0 |
+| Restore, to three copies | 5.5 | 6.5 |
+
+Importing the same table took 17.4 s. Copying the folder with `cp` and syncing it took 0.4 s, so **the target of half the disks' speed is not shown**. An earlier run with 962 MiB took 10.3 s against 4.4 s for `cp`.
+We did not profile it, or measure the live p99. Each server copies one file at a time, which is the first thing to change for many small files on a distant S3.
+
+Only this trial through the launcher found that the add-on could not be built at all, though its tests passed. The release's test now looks into its archive.
+
 ## What is left
 
 - A backup holds the table's lock shared, and its lock for maintenance, while it copies, though it needs them only for the snapshot. The engine cannot release a lock early.
