@@ -74,6 +74,7 @@ final class FixtureWriter {
       admin.run(OperationRequest.flushTable(AGEING));
       admin.run(OperationRequest.splitShard(PLAIN, copyFromUtf8("10-g")));
       admin.run(OperationRequest.mergeShards(AGEING, admin.shards(AGEING).get(1).start()));
+      new FixtureCopies(client, folder).write();
       return flushed;
     }
   }

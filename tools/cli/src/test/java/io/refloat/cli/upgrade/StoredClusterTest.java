@@ -55,6 +55,10 @@ class StoredClusterTest {
       cluster.killAll();
       cluster.start();
       assertShows(client, stored, "after a compaction and another crash");
+      var copies = new FixtureCopies(client, folder);
+      if (copies.arePresent()) {
+        assertThat(copies.broughtBack()).containsOnly(copies.original());
+      }
       assertThat(client.admin().check().getViolationsList()).isEmpty();
     }
   }

@@ -1,0 +1,92 @@
+package io.refloat.cli.upgrade;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+
+import com.google.common.primitives.Longs;
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import io.refloat.client.Admin;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/**
+ * What fixtures have from version 6 on: a compacted table of series and text, with a snapshot, a
+ * backup, a clone that has been dropped, and one that has lost a range.
+ */
+record FixtureCopies(RefloatClient client, Path folder) {
+  private static final String SERIES = "series";
+  private static final long FIRST_POINT_MICROS = 1_600_000_000_000_000L;
+
+  void write() {
+    Admin admin = client.admin();
+    admin.run(
+        OperationRequest.createTable(
+            SERIES, List.of(Family.named("m")), List.of(copyFromUtf8("t"))));
+    var random = new Random(1);
+    for (int host = 0; host < 4; host++) {
+      client.table(SERIES).write(points("host-" + host, random));
+      admin.run(OperationRequest.flushTable(SERIES));
+    }
+    for (int line = 0; line < 100; line++) {
+      String text = "GET /hosts/%x took %d ms, as usual. ".formatted(random.nextInt(), line);
+      client
+          .table(SERIES)
+          .write(RowChange.of("text-" + line).put("m", "q", text.repeat(1 + line % 5)));
+    }
+    admin.run(OperationRequest.compactTable(SERIES));
+    admin.run(OperationRequest.createSnapshot(SERIES, "kept"));
+    admin.run(OperationRequest.createBackup(SERIES, "kept", backups().toString()));
+    admin.run(OperationRequest.cloneTable("kept", "series-cut"));
+    admin.run(OperationRequest.deletePrefix("series-cut", copyFromUtf8("host-2")));
+    admin.run(OperationRequest.cloneTable("kept", "dropped"));
+    admin.run(OperationRequest.dropTable("dropped"));
+  }
+
+  boolean arePresent() {
+    return Files.exists(backups());
+  }
+
+  List<Row> original() {
+    return rowsOf(SERIES);
+  }
+
+  /** Makes a table of each copy. */
+  List<List<Row>> broughtBack() {
+    client.admin().run(OperationRequest.cloneTable("kept", "cloned"));
+    client.admin().run(OperationRequest.restoreBackup("kept", backups().toString(), "restored"));
+    client.admin().run(OperationRequest.undropTable("dropped"));
+    return Stream.of("cloned", "restored", "dropped").map(this::rowsOf).toList();
+  }
+
+  private static RowChange points(String row, Random random) {
+    RowChange change = RowChange.of(row);
+    long counter = 0;
+    for (short second = 0; second < 2_000; second += 10) {
+      counter += random.nextInt(100);
+      change =
+          change.put(
+              "m",
+              ByteString.copyFrom(Shorts.toByteArray(second)),
+              FIRST_POINT_MICROS + second * 1_000_000L,
+              ByteString.copyFrom(Longs.toByteArray(counter)));
+    }
+    return change;
+  }
+
+  private List<Row> rowsOf(String table) {
+    return client.table(table).scan(Scan.all()).stream().toList();
+  }
+
+  private Path backups() {
+    return folder.resolve(FixtureArchive.DISKS).resolve("backups");
+  }
+}
