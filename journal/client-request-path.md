@@ -15,6 +15,8 @@ Compare figures only within a line. Processor time leaves out the compiler's.
 | change | load | figure | before | after |
 |---|---|---|---|---|
 | Awaited requests do not linger | 64 threads of gets | thousands a second | 29, 50, 55 | 44, 49, 37 |
+| | 256 threads of puts | the same | 28, 26, 29 | 101, 72, 79 |
+| | 8 threads, batches of 100 | the same, in rows | 412, 701, 719 | 650, 662, 600 |
 | A lone caller runs the event loop | one thread of gets | median, µs | 803, 1087, 827 | 483, 531, 527 |
 | | | the client's context switches for each | 3.2 | 1.8 |
 | Fewer futures, maps and passes; no measuring of a scan's last page | 64 threads, scans of 50 | the client's µs for each | 118, 131, 145 | 102, 149, 124 |
@@ -23,7 +25,8 @@ Compare figures only within a line. Processor time leaves out the compiler's.
 | | 64 threads of scans | the same | 24, 13, 18 | 27, 18, 21 |
 | The gateway looks each field up once, and groups nothing for a row with one entry; with the client's changes above | 8 threads, batches of 1,000 | the gateway's µs for a row | 5.5, 4.6, 4.3 | 4.0, 3.0, 3.2 |
 
-The third is within the noise, though the profile had given the removed work about 8% of a scan.
+We expected lingering to be what held 64 threads back. On four full cores it was not, and small batches may have lost a tenth without it.
+The third change is within the noise, though the profile had given the removed work about 8% of a scan.
 
 ## Lending the event loop
 
