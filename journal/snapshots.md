@@ -14,7 +14,7 @@ Files are immutable, references to them carry key ranges, and the coordinator co
 | **A value of its own in the coordinator's state** | Nothing that serves or recovers knows of it. It changes in the same record as the counts | Memory and restart time, so there is a cap |
 
 Only the last was built. A record says just "extend the snapshot to this key", and the references are taken from the state as it is applied. So the log does not grow with the number of files.
-The walk is the one that `table flush` had (`ShardWalk`), with 32 shards a server in place of 2.
+The walk is the one that `table flush` had (`ShardWalk`), with 128 shards a server in place of 2.
 
 One procedure, `ReplaceRows`, is the truncate, the range delete and the restore: flush, close, exchange references, open. `table undrop` is a clone.
 
@@ -47,7 +47,7 @@ The history of edits in a dead log cannot be kept that way. A range delete there
 - The day goes by the procedure engine's clock, which no wall clock can hasten.
 - Waiting until storage is full would be too late, since writes are refused from then on. Snapshots for undo go from the earlier point at which servers shorten their logs, a quarter of their bytes each second.
   Each deletion is an ordinary operation, so it respects a running clone's lock, and shows in the list with its reason.
-- A drop closes 32 shards a server at a time. All at once, a server with gigabytes to flush could be evicted for being slow to close.
+- A drop, truncate or restore closes 32 shards a server at a time. All at once, a server with gigabytes to flush could be evicted for being slow to close.
 
 ## How it is checked
 
@@ -55,6 +55,34 @@ The history of edits in a dead log cannot be kept that way. A range delete there
 
 `SnapshotTrial` keeps incrementing rows while one operation runs beside a split or merge. Every increment must then count exactly once, in the table or in the snapshot. That one sum catches a lost write, a row that was not deleted, and a retry that was applied again.
 It runs in each seed of the simulation (`--only snapshots`) and in `drill chaos --extras snapshots`. The simulation's watchdog checks all the while that no named file is missing, and at the end that none is left over.
+
+| planted bug | hazard | caught |
+|---|---|---|
+| `restored-epochs-outrank` | 1 | By `drill disaster`: 101 rows were wrong after changes in the new cluster |
+| `retries-forgotten-with-rows` | 2 | Seed 22: an increment counted twice |
+| `sweep-ignores-snapshots` | 3 | Seed 4, the first that waits for a sweep: a clone could not open |
+| `snapshot-without-flush` | | Seed 1: acknowledged writes were missing |
+
+At first two of them seemed to be caught at once. That was the trial failing by itself, on a merge that the cluster's own merges had made impossible. Then 40 seeds from 4300 passed.
+
+## Times
+
+Through the Java client, on 14 processes that shared three cores of a very busy machine, with five servers. Rows were compared after clones and undrops. The first run, on cold nodes, is left out of the first column; its snapshot took 0.5 s.
+
+| | 4 shards (3 runs) | 1,000 (1 run) | 16,000 |
+|---|---|---|---|
+| snapshot, all flushed | 21 to 49 ms | 0.2 s | 1.7 to 3.6 s in 52 runs; 17 s just after a restart |
+| snapshot, every shard unflushed | 0.17 to 0.23 s | 12 s | about 3 minutes |
+| clone | 37 to 75 ms | 0.6 s | 1.5 to 2.1 s |
+| delete a prefix | 43 to 127 ms | 44 ms | 92 ms |
+| truncate | 0.13 to 0.22 s | 0.7 s | |
+| restore, just after that truncate | 0.15 to 0.33 s | 7.7 s | |
+| drop, and undrop | 27 to 48 ms each | 0.3 s each | 5.1 s, and 2.3 s |
+
+With 32 flushes a server at a time, 16,000 flushed shards took 5.3 to 7.6 s, which is a hundred round trips. The two widths were not timed in turn.
+Unflushed shards went at some 85 a second, and that is the worst gap: each is a small file with three syncs and an entry in the catalog.
+
+With snapshots at the cap of a 4 GB heap (66 of 16,000 shards, 2.1 million shards and files), a killed coordinator had completed an operation again after 18 and 21 s. The cap of 3 million, and the blackout at either cap, have not been timed.
 
 ## A wrong answer that the first version gave
 

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 public final class SnapshotTrial {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final int SHARDS = 3;
+  private static final int AT_ONCE = 4;
   private static final long[] NONE = new long[CountedRows.KEYS.size()];
 
   private final Environment environment;
@@ -53,12 +54,12 @@ public final class SnapshotTrial {
     rows = new CountedRows(environment, client.table(table));
   }
 
-  /** Runs one trial after another. */
+  /** Keeps a few trials running. */
   public static void start(SideLoad load) {
     RefloatClient client = load.connect();
     Consumer<String> broke = how -> load.broke(Promise.WHOLE_SNAPSHOT, how);
     load.repeat(
-        1,
+        AT_ONCE,
         PAUSE,
         random -> {
           new SnapshotTrial(Environment.system(), client, load.newTableName(), random, broke).run();
