@@ -29,6 +29,8 @@ We did not loosen a fault test for a change that cures nothing, and undid it in 
 
 A frozen process could be told from a lost machine, since its kernel still accepts connections. A paused host, which is the likelier cause, could not, so we did not build that.
 
+[Probes](detecting-a-lost-rack.md) now show whether the file node beside a silent server lives. That does not help: a paused host's does not, and a server that hangs for good beside a live one must still be given up. The quick detector leaves alone whatever silences most servers.
+
 ## The test
 
 `FailureDetectionTest.nobodyIsEvictedWhenMostServersPauseForNinetySeconds` is the first history, and is expected to fail. `mostOfTheServersGoingSilentAreRecoveredInTheEnd` is the second, and passes.

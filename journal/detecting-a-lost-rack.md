@@ -33,6 +33,46 @@ It counts rounds of 33 ms, and has no clock. Each round probes an eighth of each
 
 Standbys run the same detector, with a list of nodes from the active coordinator. So a verdict is theirs already when they take over, and goes into their first record. They take turns half a second apart, in the order of their addresses.
 
+## What it gains
+
+These are single runs of `drill rack-loss --shape tiny --log-mb 4 --writes-per-s 300`, in seconds from the fault. Its processes nearly saturate the four cores that they had, on a machine with a load of 40 to 240.
+Other work on recovery went on meanwhile, so only a pair on one build shows this change alone. "Off" is `--only-count-verdicts`, which also withholds the hints from storage and heirs.
+
+| build | fault | coordinator active | declared dead | last shard back |
+|---|---|---|---|---|
+| Before, off | rack; cut | | 2.00; 2.03 | 3.51; 3.09 |
+| | with both leaders; cut | 3.15; 3.67, 3.47 | 5.26; 5.87, 5.66 | 5.75; 6.57, 6.33 |
+| The detector and its takeover alone | with both leaders | 3.18 | 3.12 | 4.32 |
+| Storage takes the hint too | with both leaders; cut | 0.85; 2.33 | 0.79; 2.21 | 1.86; 4.47 |
+| A standby does not look for the dead writer once more | rack; cut | | 0.21; 0.28 | 1.00; 1.55 |
+| | with both leaders; cut | 0.62; 1.39 | 0.55; 1.22 | 1.40; 3.01 |
+| The last build, off and then on | rack | | 1.98, **0.20** | 2.75, **0.61** |
+| | with both leaders | 3.11, **0.76** | 5.25, **0.65** | 5.76, **1.52** |
+| The last build, on | with both leaders, cut | 0.49 | 0.45 | 0.98 |
+
+A verdict's floor is the 167 to 200 ms that we chose. With both leaders lost, the simulation evicts after 242 ms. The real takeover adds 0.25 to 0.45 s to the verdict, for an election, a new log, a fence and a first turn, all in cold code.
+
+**A wrong guess:** we expected the verdict alone to make the takeover quick. It saved only the second count. The standby sat for 0.9 s in reads of the old log, and its new log then waited 0.4 s for the silent file node with each of its spares.
+That wait is also why [a takeover after a cut](stall-cost-of-a-cut.md#with-a-takeover) was so slow, and a takeover without a verdict still has it.
+
+`--shape zones` does not fit four cores: its coordinators deposed each other for starvation before the fault. Its zone was found after 0.28 s and evicted after 0.52 s, and the shards took 14.9 s.
+
+## False alarms
+
+One run of each case of `drill false-alarms`, beside [the earlier ones](stall-cost-of-a-cut.md). Only racks that had stalled as a whole were evicted, and the flapping one once. Bold is over the target of the stall and half a second.
+
+| case | before, s | now, s |
+|---|---|---|
+| `server-pause`, `coordinator-pause` | 1.57, 0.30 | 1.54, 0.09 |
+| `cluster-pause`, of 3 s | **4.17** | **3.94** |
+| `lossy-link`, `full-collections`, `heavy-load` | 1.02, 0.37, 1.35 | 0.94, 0.32, 1.18 |
+| `rack-pause`, `rack-cut` | 1.84, **2.43** | 0.50, 0.67 |
+| `leaders-pause`, `leaders-cut` | **2.09**, **2.27** | 0.92, **2.26**; and **3.13** on a busier machine |
+| `flapping-rack` | 0.95 | **1.04**, by 6 ms |
+| `loss-after-false-alarm` | **2.54** | **1.13** |
+
+In `leaders-cut` we suspected a thread that spins. There is none: the nodes used 3.4 s of processor time in 1.1 s, spread over network threads, virtual threads and compilers.
+
 ## What it costs
 
 With 8 servers, 8 file nodes, 7 catalog members and 2 coordinators idle on four cores, the probes' threads and rounds took 3.8% of one core. The whole cluster took 87%, against 80% before, in one run each.
@@ -44,7 +84,11 @@ These are from `drill false-alarms --shape tiny`, whose rack has only a server a
 | provocation | longest gap of the rack |
 |---|---|
 | 119 full collections of both nodes at once | 66 ms, three times |
-| A flood of writes, and a tenth of a server's packets lost, each with a second cluster on the same cores | see the next row |
-| Full collections of both at once, with that flood's cluster on the same cores, so that requests waited 6 to 11 s | one of 366 ms between the two clusters, with no verdict; otherwise under 66 ms |
+| Those collections in one cluster and a flood of writes in another, on the same cores, so that requests waited 6 and 11 s | One of 366 ms, with no verdict. We did not find which rule withheld it |
+| A tenth of a server's packets lost, with a second cluster on the same cores | Under 66 ms |
 
 A safepoint stops the echoing thread too. So if all of a small rack's processes collect at the same moment for 0.2 s, it is evicted. Java alone offers no way to answer during one.
+
+In two runs of the independent check on starved cores there was a verdict only for racks that it had stopped. That is minutes, so it gives no rate of false verdicts. Nothing was measured on a real network, or with 600 machines.
+
+A coordinator blames no node that it has never heard. So one that starts after a rack has fallen silent uses the slow limit.

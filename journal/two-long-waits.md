@@ -21,7 +21,8 @@ So part of the difference was the seed, and there is no single cause of the rest
 - **Reopening, 5 s.** 36 shards took 9.6 s, while cold servers refused the clients' backlog for its deadlines. A quarantined shard waited 8 s for its server to be emptied, against 2.8 s.
 - **In both builds the coordinators waited 3 s** for one that had claimed a generation and died before its first record. A log without an entry names no process that could be asked.
 
-This is one run each, and nothing here was cured.
+This is one run each, and nothing here was cured. With [the quick detector](detecting-a-lost-rack.md), and the whole test suite on the same machine, the same seed had an outage of 33 s.
+Processes then took 9 to 15 s to start, and the catalog had no leader until 16 s after the storm.
 
 ## Expiry 106 s late
 
