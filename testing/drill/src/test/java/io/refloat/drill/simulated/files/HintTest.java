@@ -3,9 +3,14 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.drill.Violations;
+import io.refloat.drill.WaitTimes;
+import io.refloat.drill.storage.workload.Workload;
 import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.files.Segment;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -13,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -155,6 +161,65 @@ class HintTest {
           for (int i = 0; i < 20; i++) {
             assertThat(millisOf(it, () -> writer.append(new byte[1]).join())).isLessThan(700);
           }
+        });
+  }
+
+  /** Each client hears its own nonsense, under the storage drill's load and its checks. */
+  @Test
+  void randomOnesLoseNothingWhileZonesFail() {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        6,
+        it -> {
+          var violations = new Violations();
+          var waits =
+              new MaskedWaits(it.driver, Timeouts.DEFAULT, new WaitTimes(), new WaitTimes());
+          waits.outageBegins(); // a wrong hint may cost time
+          var random = new SplittableRandom(1);
+          var load =
+              new Workload.Settings(
+                  7, Duration.ofMillis(150), Duration.ofSeconds(4), Duration.ofMinutes(1));
+          var workload = new Workload(it.driver, load, () -> misledClient(it), waits, violations);
+          workload.start(random.split());
+          for (String zone : List.of("zone-1/", "zone-2/", "zone-3/")) {
+            it.driver.sleep(Duration.ofSeconds(3));
+            List<StorageHost> hosts =
+                it.service.hosts().stream().filter(host -> host.rack.startsWith(zone)).toList();
+            for (StorageHost host : hosts) {
+              host.losePower();
+            }
+            it.driver.sleep(Duration.ofSeconds(2));
+            for (StorageHost host : hosts) {
+              it.service.simulation.links().reconnect(host.name);
+              host.start();
+            }
+          }
+          workload.finish();
+          workload.verifyEverything(random.split());
+          assertThat(violations.list()).isEmpty();
+          assertThat(workload.acknowledgedWrites()).isGreaterThan(500);
+        });
+  }
+
+  private static FileService misledClient(RepairScenario it) {
+    FileService client = it.service.connect();
+    misleadAgainAndAgain(it, client, it.service.clients.getLast());
+    return client;
+  }
+
+  private static void misleadAgainAndAgain(
+      RepairScenario it, FileService client, SimulatedNode process) {
+    Set<String> rack = Set.of(it.service.fileNodes.get(process.random().nextInt(6)).rack);
+    int stage = process.random().nextInt(3);
+    process.after(
+        Duration.ofMillis(process.random().nextInt(1, 800)),
+        () -> {
+          client.hint(
+              new SilentNodes(
+                  Set.of(), Set.of(), stage > 0 ? rack : Set.of(), stage > 1 ? rack : Set.of()));
+          misleadAgainAndAgain(it, client, process);
         });
   }
 
