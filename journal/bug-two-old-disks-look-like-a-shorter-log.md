@@ -105,6 +105,9 @@ We also ran it with next to no rest (1 ms) and one command in flight. `bench sto
 
 The machine was much busier in the second pair. In both, a Raft commit for every few appends cost more than the appends did, and the time would still not be zero. So the rest stays.
 
+It is not free either. With five new members on that machine, 100 appends a second raised the catalog from 0.27 cores to 0.57, and the five file nodes' heartbeat threads from 0.02 to 0.07.
+That is for thirteen commands a second where there were two, and does not grow with the rate of appends. Warm members were not measured.
+
 ### A copy that returns is asked
 
 Ten writes made without a catalog were lost, and nothing was listed even after C had returned with all of them. That C is longer than the seal proves nothing, since a plain power cut leaves frames that were in flight. It must know what was *acknowledged*.
