@@ -20,11 +20,27 @@ These are medians of nine runs, from the kill until a get of every shard is answ
 
 `HeirsTest` makes one kind of call slow, and so counts the steps. With reads of 60 ms and a fence of 180, the blackout fell from 371 ms to under 200. `RackBlackoutTest` loses a rack on the simulated file service: the heirs have their commands 20 ms after the verdict, and no timer lies between.
 
-Three more changes cost nothing in virtual time, as they save processor time or a rare wait:
+Three more changes cost nothing in virtual time, as they save processor time or a rare wait. None was timed alone:
 
 - **No round of the map begins while orphans wait for their fence,** for at most 0.5 s. That news was of no use to clients, and the rest after it delayed the news of the heirs.
 - **Commands are built off the core's thread.** An earlier profile gave them 22% of its samples at 16,000 orphans.
 - **Witness rounds** pass over a suspect rack, and do not wait for a lost one. A request still waits up to 100 ms for a witness before the suspicion.
+
+## With real processes
+
+One build had the changes switched off and on in turn, but for the last two. All 14 processes shared four cores, on a machine with a load average of 160 to 220.
+The drill was `rack-loss --shape tiny --data-mb 10 --writes-per-s 300 --lose server --fault kill --losses 3`, with two seeds. Each cluster's first loss comes first.
+
+| ms until the last shard is back | off | on |
+|---|---|---|
+| from the fence | 449, 308, 347; 392, 296, 201 | 400, 225, 207; 211, 272, 142 |
+| from the kill | 691, 457, 505; 587, 452, 324 | 647, 399, 386; 370, 375, 228 |
+
+**The aim of 0.25 s was met in one loss of six.** Detection and the fence took 86 to 247 ms of each. The longest phase after them is now from the last opening to the last answer, 68 to 172 ms. The probe alone took 66 to 113 ms in an earlier run with no fault.
+Two silent losses of a rack, with the changes on, were back 485 and 511 ms after the fault.
+
+`drill pauses --shape tiny --each 30` fills those cores, so that even its idle measure is 48 ms. In one run each, the medians of a move, split and merge fell from 290, 242 and 302 ms to 237, 129 and 228.
+**That shows nothing about the aim of 50 ms at p99.** A move still has [its five syncs](coordinator-pauses.md).
 
 ## Wrong guesses
 
