@@ -18,6 +18,8 @@ import io.refloat.drill.stage.Usage;
 import io.refloat.drill.steady.Series.Point;
 import io.refloat.environment.Environment;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ShardSize;
 import java.time.Duration;
@@ -59,7 +61,8 @@ public final class MetricsDrill implements Drill {
   @Override
   public Findings run(DrillRun run) throws Exception {
     LocalCluster cluster =
-        run.startCluster(run.shapeOr(plan.shape()::cluster), plan.options().after(Tuning.DEFAULTS));
+        run.startCluster(
+            run.shapeOr(plan.shape()::cluster), plan.options().after(Tuning.FOR_BENCHMARKS));
     try (var stage = new Stage(run, cluster, plan.shape().load(run.seed()))) {
       MetricsFigures figures = new Trial(run, stage).measure();
       return new Findings(figures.points(), figures);
@@ -90,10 +93,13 @@ public final class MetricsDrill implements Drill {
 
     MetricsFigures measure() throws InterruptedException {
       run.step("writing points");
+      List<Node> fileNodes = stage.cluster().layout().withRole(Role.FILE_NODE);
       Usage before = Usage.of(stage);
+      Usage ofFileNodesBefore = Usage.of(stage, fileNodes);
       write();
       admin.run(OperationRequest.flushTable(TABLE));
       Usage cost = Usage.of(stage).minus(before);
+      Usage ofFileNodes = Usage.of(stage, fileNodes).minus(ofFileNodesBefore);
       double stored = bytesPerPoint();
       run.step("reading them");
       long endOfHour = Math.min(ticks, Series.TICKS_PER_HOUR);
@@ -113,6 +119,7 @@ public final class MetricsDrill implements Drill {
           Units.perSecond(count, cost.time()),
           Units.perSecond(count, cost.cpu()),
           Units.ratio(cost.diskBytes(), count * CLIENT_BYTES),
+          Units.ratio(ofFileNodes.diskBytes(), count * CLIENT_BYTES),
           stored,
           bytesPerPoint(),
           hour,

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param diskBytesPerClientByte all copies of the log, the runs and the files, for each byte of the
  *     points' keys, qualifiers, timestamps and values
+ * @param fileNodeBytesPerClientByte the same without the catalog's members
  * @param bytesPerPoint in one copy of the files, as the servers' own compactions and a last flush
  *     have left them
  * @param compactedBytesPerPoint the same after {@code table compact}
@@ -20,6 +21,7 @@ public record MetricsFigures(
     long pointsPerS,
     long pointsPerCpuS,
     double diskBytesPerClientByte,
+    double fileNodeBytesPerClientByte,
     double bytesPerPoint,
     double compactedBytesPerPoint,
     double hourMs,
