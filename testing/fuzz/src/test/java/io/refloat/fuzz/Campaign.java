@@ -21,7 +21,7 @@ public final class Campaign {
 
   /** {@code list}, {@code unpack NAME FOLDER} or {@code keep NAME FOLDER}, from the root. */
   public static void main(String[] arguments) throws Exception {
-    var corpus = new Corpus(Path.of("fuzz", "corpus"));
+    var corpus = new Corpus(Path.of("testing", "fuzz", "corpus"));
     switch (arguments[0]) {
       case "unpack" -> corpus.unpack(FuzzTargets.named(arguments[1]), Path.of(arguments[2]));
       case "keep" -> corpus.keepSample(FuzzTargets.named(arguments[1]), Path.of(arguments[2]));
