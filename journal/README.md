@@ -91,6 +91,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Sorted files, compaction, and reading past the dead](shard-files.md)
 - [Giving the space of dead cells back](garbage.md)
 - [Blocks by columns](column-blocks.md)
+- [Skipping blocks, windows of time, and compacting for reads](skipping-and-windows.md)
 - [Replay and the memory table](shard-replay.md)
 - [Runs: a shard's half of splitting ahead](shard-runs.md)
 - [A shard's write path: nothing visible before it is durable, yet no waiting on a hot row](shard-write-path.md)
