@@ -15,6 +15,7 @@ Before making it cheaper, we wanted to know which short cuts are wrong, and that
 | An expired cell is hidden before its [horizon](horizons.md) is durable | An absence that never was, if the read comes after the round |
 
 We had expected that a round beside the read would need the time to be fixed before it is sent. Horizons make that needless: a fenced server cannot log one, so it cannot hide anything new.
+A call that must wait for blocks therefore asks at once (`ReadLease.confirmAhead`). A read from memory takes microseconds, and asks afterwards, with all others of its turn.
 
 Two of three would do if every seal revoked two tokens. That saves a third of a round's messages, and a lost rack with one more silent node would then stop a recovery. We kept the rule.
 

@@ -90,6 +90,18 @@ final class CallRunner<A, R> {
     new FromMemory(context, operations.count(), IntUnaryOperator.identity()).start();
   }
 
+  /** The same once the context is known. */
+  void startWith(CompletableFuture<Context> context) {
+    context.thenAccept(this::start).exceptionally(CallRunner::uncaught);
+  }
+
+  /** A future would keep a bug to itself, and the call would never be answered. */
+  private static @Nullable Void uncaught(Throwable bug) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+    return null;
+  }
+
   private void leaveToWait(Context context, List<Integer> indexes) {
     long latest = indexes.stream().mapToLong(i -> deadlineNanos(i) - arrivedNanos).max().orElse(0);
     var deadline = new Deadline(environment, arrivedNanos + latest);
@@ -266,7 +278,8 @@ final class CallRunner<A, R> {
       held.until()
           .handle((_, _) -> context)
           .thenCompose(Context::afterHold)
-          .thenAccept(later -> new FromMemory(later, indexes.size(), indexes::get).queue());
+          .thenAccept(later -> new FromMemory(later, indexes.size(), indexes::get).queue())
+          .exceptionally(CallRunner::uncaught);
     }
   }
 
@@ -300,7 +313,8 @@ final class CallRunner<A, R> {
       Executor encoder = isLarge ? scheduler::offload : Runnable::run;
       answers()
           .exceptionally(this::afterBug)
-          .thenAcceptAsync(answers -> call.answer(indexes, answers, meter), encoder);
+          .thenAcceptAsync(answers -> call.answer(indexes, answers, meter), encoder)
+          .exceptionally(CallRunner::uncaught);
     }
 
     private CompletableFuture<List<A>> answers() {

@@ -171,7 +171,7 @@ public final class DataService {
                 ? time.ofWrite(desk.limitsAge(operations), write)
                 : time.ofRead(desk.limitsAge(operations));
     var runner = new CallRunner<>(operations, call, scheduler, environment);
-    CallContext.onceTimeIsChecked(desk, checks, tickets != null).thenAccept(runner::start);
+    runner.startWith(CallContext.onceTimeIsChecked(desk, checks, tickets != null));
     return reply;
   }
 
