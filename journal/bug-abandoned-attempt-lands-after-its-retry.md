@@ -33,7 +33,7 @@ Google's Java client, and so `bigtable-hbase`, sends `bigtable-client-attempt-ep
 
 ## From the caller to the gateway
 
-This was the first cure. Its refusals are now only for callers behind a proxy.
+This was the first cure. Its refusals are now only for callers behind a proxy, and for attempts with no time left.
 
 `CallerClock` keeps, for each connection, the least difference between an attempt's arrival and its stated beginning. Whatever an attempt shows above that is taken off its timeout. The hard part is when the least may *rise*.
 
@@ -106,10 +106,13 @@ Only a question that the caller's *transport* answers can tell those two apart w
 A caller that has given up has written its reset by then, and TCP delivers that first. gRPC's server has no call for a ping, so `Http2Pings` writes it through Netty and offers it in the connection's attributes.
 One is under way on a connection at a time, and the writes that arrive meanwhile share the next. An answer counts only at the end of the read that brought it, in case a client writes it ahead of a reset.
 
-It also settles the clock that is behind. An attempt that seems to have no time left is no longer refused: either its reset comes, or its clock was wrong. `SingleAttemptTest` has that case.
+It also settles a clock that is far behind. An attempt that seems older than its connection is no longer refused: either its reset comes, or its clock was wrong. `SingleAttemptTest` has that case.
 `HeldUpOnTheWireTest` holds up the bytes of the real Node and Java clients, and delivers a delete half a second before its reset.
 
-We had hoped to delete the clock and the cookie. The clock stays because it tells the server how much time is left. The cookie stays because a proxy that ends HTTP/2 answers pings itself. It is used only for calls with a proxy's headers.
+We had hoped to delete the clock and the cookie. The clock stays because it tells the server how much time is left. The cookie stays because a proxy that ends HTTP/2 answers pings itself. It is used for calls with a proxy's headers, and for any other that has no time left.
+
+At first those others were taken, with a fresh timeout. [An independent check](promise-check-version-6.md) showed that a write from a right clock then landed after its deadline behind a proxy that adds no header, where it had been refused before.
+The price of refusing it again falls on a client whose retries are off, and whose clock is behind by more than its timeout but less than its connection's age at its first write. It gets errors, as it did before the ping.
 
 ## What is left
 
@@ -118,7 +121,7 @@ In each row the gateway gets the same bytes at the same times, answers to pings 
 | must be applied | lands late |
 |---|---|
 | A prompt write through a proxy, from Node's client or a clock that is right | One that was held up before the proxy, with its reset, from Node's client or a clock that is ahead by as much |
-| A prompt write from a clock that is behind, with retries off | One from a right clock that was held up before a proxy that adds no header. The cookie refused both; the ping takes both |
+| A prompt write on a new connection, from a clock that is behind | One from a right clock that was held up before a proxy, which then made a new connection for it. This is known from reading |
 | A prompt write with 20 s, from Node's client, which then takes 5 s to reach its server | The same after 19 s on its way to the gateway. Its caller still waits at the ping, and gives up a second later |
 
 The last is a caller that cancels at a moment which the gateway cannot know, like the first case of [Bigtable's own](#what-is-bigtables-own).

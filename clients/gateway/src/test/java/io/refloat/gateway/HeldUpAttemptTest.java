@@ -64,6 +64,23 @@ class HeldUpAttemptTest {
     assertTheFirstAttemptIsRefusedAtItsDeadline(15, true);
   }
 
+  /** Nothing says that a proxy is there, and it answers the ping itself. */
+  @Test
+  void norIsOneFromARightClockBeforeAProxyThatAddsNoHeader() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          Metadata attempt = caller.beginAttempt();
+          caller.behindProxy = true;
+          simulation.driver().sleep(ofSeconds(20));
+
+          caller.deliver("held up", attempt);
+
+          assertThat(caller.store.applied).isEmpty();
+        });
+  }
+
   private static void assertTheFirstAttemptIsRefusedAtItsDeadline(
       long secondsAhead, boolean proxy) {
     Simulation.run(

@@ -55,8 +55,11 @@ final class LateAttempts {
     CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
     if (OF_PROXIES.stream().noneMatch(headers::containsKey)) {
       Duration left = timeout.minus(clock.likelyDelayOf(began, arrivedNanos));
-      // With no time left, either the caller has given up or its clock tells nothing.
-      return left.isPositive() ? left : timeout;
+      // With no time left the ping proves too little: a proxy that adds no header may answer it.
+      if (left.isPositive()) {
+        clock.noteOnTime();
+        return left;
+      }
     }
     Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie));
     if (delay.compareTo(timeout.dividedBy(2)) <= 0) {
