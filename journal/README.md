@@ -180,6 +180,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The failover table: cases that can fail](drill-failover.md)
 - [An independent review of the file service](storage-review.md)
 - [An independent test of durability](independent-test-of-durability.md)
+- [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
 - [An independent review of the store](store-review.md)
 - [An independent hunt for what ends a process](independent-hunt-memory.md)
 - [Limits before parsing](protocol-screening-requests.md)

@@ -204,7 +204,10 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
                         .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
             .map(LossIndex.Hit::loss)
             .collect(Collectors.toCollection(HashSet::new));
-    image.snapshots().stream().flatMap(index::hitsOn).forEach(hit -> felt.add(hit.loss()));
+    image.snapshots().stream()
+        .flatMap(index::hitsOn)
+        .filter(hit -> !givenUp.contains(hit.loss().path()))
+        .forEach(hit -> felt.add(hit.loss()));
     // A report is cut short, and what has been given up must not keep the rest out of it.
     Set<String> ordered = givenUpFiles(image);
     ordered.addAll(givenUp);

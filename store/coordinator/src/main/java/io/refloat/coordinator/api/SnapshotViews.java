@@ -33,7 +33,7 @@ final class SnapshotViews {
     return SnapshotSummary.newBuilder()
         .setName(head.name())
         .setTable(snapshot.table())
-        .setState(stateOf(snapshot))
+        .setState(stateOf(snapshot, view.state()))
         .setOrigin(head.origin())
         .setRange(StateWire.range(head.range()))
         .setShards(snapshot.parts().size())
@@ -43,10 +43,12 @@ final class SnapshotViews {
         .build();
   }
 
-  private static SnapshotSummary.State stateOf(Snapshot snapshot) {
+  private static SnapshotSummary.State stateOf(Snapshot snapshot, ClusterState state) {
     if (!snapshot.isComplete()) {
       return SnapshotSummary.State.TAKING;
     }
-    return snapshot.isDamaged() ? SnapshotSummary.State.DAMAGED : SnapshotSummary.State.READY;
+    return snapshot.isDamagedIn(state)
+        ? SnapshotSummary.State.DAMAGED
+        : SnapshotSummary.State.READY;
   }
 }

@@ -30,7 +30,7 @@ record SnapshotExport(TransferContext context, BackupRepository repository) {
   void run() throws IOException, InterruptedException {
     String name = context.order().snapshot();
     Snapshot snapshot = context.onCore((it, _) -> it.state().snapshots().named(name).orElseThrow());
-    if (snapshot.isDamaged() || !snapshot.isFlushed()) {
+    if (snapshot.totals().damaged() || !snapshot.isFlushed()) {
       throw new BackupException("the table has lost files that are not salvaged yet; try again");
     }
     List<BackupFile> files =

@@ -23,16 +23,16 @@ public record CloneOptions(Optional<Long> maxAgeMicros, boolean acceptsDamage) {
   /** Why no table can be made of that snapshot, if so. */
   Optional<Refusal> refusal(ClusterState state, String snapshot) {
     return Refusal.unlessSnapshotExists(state, snapshot)
-        .or(() -> state.snapshots().named(snapshot).flatMap(this::refusal));
+        .or(() -> state.snapshots().named(snapshot).flatMap(it -> refusal(state, it)));
   }
 
-  private Optional<Refusal> refusal(Snapshot snapshot) {
+  private Optional<Refusal> refusal(ClusterState state, Snapshot snapshot) {
     String it = "snapshot '" + snapshot.name() + "' ";
     return Refusal.when(!snapshot.isComplete(), Refusal.Kind.INVALID, it + "is still being taken")
         .or(
             () ->
                 Refusal.when(
-                    snapshot.isDamaged() && !acceptsDamage,
+                    snapshot.isDamagedIn(state) && !acceptsDamage,
                     Refusal.Kind.INVALID,
                     it
                         + "has lost files; clone or restore it with --accept-damage to get what is left"));

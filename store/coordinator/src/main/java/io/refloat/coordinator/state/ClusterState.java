@@ -199,6 +199,10 @@ public final class ClusterState {
     return Optional.ofNullable(deadLogs.get(server));
   }
 
+  boolean hasLogWithHoles() {
+    return deadLogs.values().stream().anyMatch(FencedWalState::hasHoles);
+  }
+
   /** In order of name, with those being created or dropped. */
   public Collection<TableState> tables() {
     return Collections.unmodifiableCollection(tablesByName.values());

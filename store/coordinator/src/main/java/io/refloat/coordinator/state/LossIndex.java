@@ -25,13 +25,9 @@ public final class LossIndex {
     }
   }
 
-  /** The lost files of a snapshot that nobody has given up yet. */
+  /** A snapshot's lost logs and runs, and its lost files that nobody has given up yet. */
   public Stream<Hit> hitsOn(Snapshot snapshot) {
-    return snapshot
-        .files()
-        .filter(file -> !file.givenUp())
-        .flatMap(
-            file -> Stream.ofNullable(files.get(file.path())).map(it -> new Hit(it, file.range())));
+    return Stream.concat(hitsOnFilesOf(snapshot), snapshot.bequests().flatMap(this::hitsOnEdits));
   }
 
   public List<Hit> hitsOn(ShardState shard) {
@@ -47,6 +43,19 @@ public final class LossIndex {
       add(hits, shard.server(), shard.range(), shard);
     }
     return hits;
+  }
+
+  private Stream<Hit> hitsOnEdits(UnflushedWalRef edits) {
+    return byServer.getOrDefault(edits.server(), List.of()).stream()
+        .map(loss -> new Hit(loss, edits.range()));
+  }
+
+  private Stream<Hit> hitsOnFilesOf(Snapshot snapshot) {
+    return snapshot
+        .files()
+        .filter(file -> !file.givenUp())
+        .flatMap(
+            file -> Stream.ofNullable(files.get(file.path())).map(it -> new Hit(it, file.range())));
   }
 
   /** A shard that is open has replayed the log already, but still reads the runs where they lie. */

@@ -49,14 +49,22 @@ public record Snapshot(
     return parts.isEmpty() ? head.range().start() : parts.getLast().range().end();
   }
 
-  /** Whether an operator has given up one of its files as lost. */
-  public boolean isDamaged() {
-    return totals.damaged();
+  /** Whether an operator has given up one of its files as lost, or part of a log that it needs. */
+  public boolean isDamagedIn(ClusterState state) {
+    return totals.damaged()
+        || (state.hasLogWithHoles()
+            && bequests()
+                .flatMap(it -> state.deadLog(it.server()).stream())
+                .anyMatch(FencedWalState::hasHoles));
   }
 
   /** Whether sorted files hold all of it. One that is kept for undo may also refer to dead logs. */
   public boolean isFlushed() {
-    return parts.stream().allMatch(part -> part.contents().bequests().isEmpty());
+    return bequests().findAny().isEmpty();
+  }
+
+  Stream<UnflushedWalRef> bequests() {
+    return parts.stream().flatMap(part -> part.contents().bequests().stream());
   }
 
   /** The memory that it takes in a coordinator, as so many references to files. */

@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.client.OperationRequest.abandonLost;
 import static io.refloat.client.OperationRequest.alterTable;
 import static io.refloat.client.OperationRequest.cloneTable;
 import static io.refloat.client.OperationRequest.compactTable;
@@ -15,9 +16,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
 import io.refloat.client.Family;
+import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.admin.SnapshotSummary;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,47 @@ class UndoTest extends SnapshotTestCase {
           it.run(deleteSnapshot(kept));
           it.cluster()
               .await("the log is gone", () -> it.cluster().storage.list(log, "", 1).isEmpty());
+        });
+  }
+
+  @Test
+  void aSnapshotIsNamedIfThatLogIsLost() {
+    run(
+        it -> {
+          ServerLocation owner = it.cluster().ownerOf("t");
+          String log = StorageLayout.serverLog(owner.getIncarnation());
+          it.cluster().kill(owner.getName());
+          String kept = it.runUndoably(dropTable("t"));
+          it.cluster().storage.delete(new StoragePath(log));
+
+          assertThat(it.admin().losses(true).getFirstList())
+              .extracting(lost -> lost.getKeys(0).getTable())
+              .containsExactly("snapshot " + kept);
+          it.run(abandonLost(List.of(log)));
+          assertThat(it.admin().losses(true).getFirstList()).isEmpty();
+        });
+  }
+
+  @Test
+  void andIsDamagedOnceThatLogIsGivenUp() {
+    run(
+        it -> {
+          ServerLocation owner = it.cluster().ownerOf("t");
+          String log = StorageLayout.serverLog(owner.getIncarnation());
+          it.cluster().kill(owner.getName());
+          String kept = it.runUndoably(dropTable("t"));
+          it.cluster().storage.delete(new StoragePath(log));
+          long waiting = it.admin().submit(cloneTable(kept, "u"));
+          it.cluster().sleep(Duration.ofSeconds(1));
+          it.run(abandonLost(List.of(log)));
+          it.admin().await(waiting);
+          assertThat(it.rows("u")).hasSizeLessThan(ROWS.size());
+
+          assertThat(it.admin().snapshot(kept).orElseThrow().getState())
+              .isEqualTo(SnapshotSummary.State.DAMAGED);
+          it.assertRefused(undropTable("t"), Code.INVALID, "has lost files");
+          it.run(restoreSnapshot(kept).acceptingDamage());
+          assertThat(it.rows("t")).isEqualTo(it.rows("u"));
         });
   }
 
