@@ -41,7 +41,7 @@ Each cell has operations a second, and then the servers' processor-microseconds 
 
 It is the witnesses, and not horizons: nothing had expired in these runs. A client on the server's own machine shares its clocks, so each of its writes first waits for two other servers.
 That doubled a put's median (3.7 to 8.0 ms, and 2.2 to 4.3) and more than doubled its cost. Every benchmark on one machine is such a case, and a deployed client usually is not.
-The round is cheaper now: with it, the rate was from 30% lower to 33% higher. It still adds a third or more to the servers' time. It cannot be dropped or overlapped, since the stamp is in the log.
+The round is cheaper now: with it, the rate was from 44% lower to 33% higher. In most pairs it still costs the servers 1.3 to 2.2 times as much. It cannot be dropped or overlapped, since the stamp is in the log.
 
 ## The roofline
 
@@ -60,4 +60,4 @@ Twice HBase's gets from 64 blocking threads means 300 µs for each under load, w
 
 `zombie` and `overload` passed. `overload` had failed before these changes with the same seed, at a goodput of 0.72. The quiet table's p99 was 188 ms usually and 508 ms under overload, against 861 and 998.
 `hostile`, seed 1399893053, **failed** once at a load average of 160, with builds on its cores: two servers were evicted for logs that stalled for 3 s, and the attacker ran out of buffers.
-We did not trace it. Replies to large calls were then still built on the thread that hears from storage, so we moved them to the pool. The two attacks then passed by themselves.
+We did not trace it. Replies to large calls were then still built on the thread that hears from storage, so we moved them to the pool. The two attacks then passed by themselves under the same load, and the whole drill passed with that seed at about half of it.
