@@ -236,3 +236,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | [By columns](column-blocks.md) they take a twentieth. Not yet reviewed |
 | `NewOwnerTest`'s first case | Only one request ever reached a shard that the map called opening | The backlog reaches it once, to be held. After a refusal only one request does | The behaviour was changed on purpose. The limit of 20 ms stays. Not yet reviewed |
 | `CallRunnerTest`, `UnreadRepliesTest`, `FairQueueTest`; six planted bugs of the log and the lease | Ran a call's first turn on the test's thread. The patches fitted the blocking code | Start the call through the scheduler. The patches plant the same bugs in the callbacks | The same assertions and limits. Not yet reviewed |
+| `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` | The dead log had never been trimmed | One edit is flushed and trimmed first. The same seed, rows and assertions | A log with its whole tail needs no note, so the damaged one was no longer read. Not yet reviewed |

@@ -88,7 +88,7 @@ class AbandonDamagedLogTest {
         });
   }
 
-  /** The note stands in for no edit here, so giving it up costs none. */
+  /** Notes are read only for a trimmed log. This one stands in for no edit, so none is lost. */
   @Test
   void aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp() {
     Simulation.run(
@@ -99,6 +99,9 @@ class AbandonDamagedLogTest {
             RefloatClient client = store.connect(ClientOptions.DEFAULT);
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            client.table("t").write(RowChange.of("trimmed").deleteRow());
+            admin.run(OperationRequest.flushTable("t"));
+            simulation.driver().sleep(WAIT);
             Map<String, ByteString> rows = write(client.table("t"));
             ServerLocation owner = ownerOf(admin);
             String log = StorageLayout.serverLog(owner.getIncarnation());
