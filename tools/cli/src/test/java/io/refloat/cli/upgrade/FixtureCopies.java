@@ -70,12 +70,12 @@ record FixtureCopies(RefloatClient client, Path folder) {
   private static RowChange points(String row, Random random) {
     RowChange change = RowChange.of(row);
     long counter = 0;
-    for (short second = 0; second < 2_000; second += 10) {
+    for (int second = 0; second < 2_000; second += 10) {
       counter += random.nextInt(100);
       change =
           change.put(
               "m",
-              ByteString.copyFrom(Shorts.toByteArray(second)),
+              ByteString.copyFrom(Shorts.toByteArray((short) second)),
               FIRST_POINT_MICROS + second * 1_000_000L,
               ByteString.copyFrom(Longs.toByteArray(counter)));
     }
