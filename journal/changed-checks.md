@@ -220,20 +220,29 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
 | `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md). The same assertions. The old input of rule 2 must now give no decision. Not yet reviewed |
 | The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |
-| `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Not yet reviewed. No fence reads a segment's time any more |
-| `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. Not yet reviewed |
-| `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. Not yet reviewed |
-| The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule. Not yet reviewed |
-| `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. Not yet reviewed |
-| `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | The same seeds and limits, on other schedules. Not yet reviewed |
-| `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | The field is new. Not yet reviewed |
-| `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | The same assertions. `HeldUpOnTheWireTest` checks that order with real clients. Not yet reviewed |
-| `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | A file that is all deleted is now [compacted for that](garbage.md). Not yet reviewed |
-| `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. Not yet reviewed |
-| `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | The promise was either. `Admin.cancel` left the list, as the scripted coordinator has no such method. Not yet reviewed |
-| `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go. Not yet reviewed |
-| `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | The method is new. Not yet reviewed |
-| `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | [By columns](column-blocks.md) they take a twentieth. Not yet reviewed |
-| `NewOwnerTest`'s first case | Only one request ever reached a shard that the map called opening | The backlog reaches it once, to be held. After a refusal only one request does | The behaviour was changed on purpose. The limit of 20 ms stays. Not yet reviewed |
-| `CallRunnerTest`, `UnreadRepliesTest`, `FairQueueTest`; six planted bugs of the log and the lease | Ran a call's first turn on the test's thread. The patches fitted the blocking code | Start the call through the scheduler. The patches plant the same bugs in the callbacks | The same assertions and limits. Not yet reviewed |
-| `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` | The dead log had never been trimmed | One edit is flushed and trimmed first. The same seed, rows and assertions | A log with its whole tail needs no note, so the damaged one was no longer read. Not yet reviewed |
+| `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Stricter. No fence reads a segment's time any more, so nothing is lost with that class's test |
+| `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. `--with-leaders` now also fails if no election follows the fault |
+| `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. C4's marked test now writes two minutes sooner, and [that put could be refused too](promise-check-version-6.md#the-arguments-that-no-cure-exists) |
+| The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule |
+| `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. The model's excuse needs the new fault, so it covers no old state. It is a little wide, since one sealer's excuse covers its rival |
+| `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | As strict at version 6. **Weaker for version 5,** which a cluster runs until it is finalized: neither now runs at it, or activates amid faults |
+| `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | As strict, and the new field is bounded |
+| `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure, which nobody else has reviewed |
+| `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](garbage.md) |
+| `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. But the model of Raft now elects 50 to 100 ms after a hint, which only `EarlyElectionTest` holds against the real one |
+| `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | Stricter. `Admin.cancel` left the list, as the scripted coordinator has no such method, so this test makes no call of `Admin` in a callback |
+| `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | As strict. A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go |
+| `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | As strict. The method is new |
+| `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | As strict in what it is for, and the upper limit stays. [By columns](column-blocks.md) runs take a twentieth. The lower limit is now the runs' own word |
+| `NewOwnerTest`'s first case | Only one request ever reached a shard that the map called opening | The backlog reaches it once, to be held. After a refusal only one request does | **Weaker, on purpose.** The limit of 20 ms stays, but an heir that is opening now gets the whole backlog once, which the old check forbade |
+| `CallRunnerTest`, `UnreadRepliesTest`, `FairQueueTest`; six planted bugs of the log and the lease | Ran a call's first turn on the test's thread. The patches fitted the blocking code | Start the call through the scheduler. The patches plant the same bugs in the callbacks | As strict, with the same assertions and limits |
+| `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` | The dead log had never been trimmed | One edit is flushed and trimmed first. The same seed, rows and assertions | A log with its whole tail needs no note, so the damaged one was no longer read. As strict on a trimmed log. It does not show that every row comes back in the old case |
+| **Changed since `0c90425f` and not listed, as [the check of version 6](promise-check-version-6.md) found** | | | |
+| Ten planted bugs | Patched the old code | Follow the new | The same bugs. Each was planted, and caught by its own command |
+| `CrashAtEveryRecordTest`, `SimulatedRun` and the other simulations | Began at version 5 | Begin at 6, but for every third seed of `SimulatedRun` | As strict. That test still crashes the drop of version 5 |
+| The world of the coordinator's tests | An opened shard had to have every edit | It may lack rows that a test names | As strict. Only `SnapshotCrashTest` names any |
+| `AnchoredClocksTest`, `FastClockTest`, `OldDisksTest`, `StoreCommandsTest`, `RunningTimeTest` (C44, C48, C91, K34, U9) | Known bugs | Must pass, with the same bodies | Stricter |
+| `ModelTest`, `BlockFuzz`, `SortedFileFuzz`, `StoredFormatsTest` | One format | Both, with series and ranges of qualifiers | Stricter. The checksums of locators and of the catalog's records are new, so only the fixtures pin their old bytes |
+| The fault shim | Lost TCP's packets | Loses datagrams too | Needed, or probes would cross every cut |
+| Chaos's floods; `drill stuck-lock` | Dropped their table; timed a quiet drain | Purge it; run other operations during the drain | As strict; stricter |
+| `ArchitectureTest`, `MutualTlsTest`, `EveryPort` | | Name the new modules and methods | As strict |
