@@ -52,3 +52,5 @@ Its 13 nodes shared four cores with two other clusters and a build, so its waits
 The same drill as a test passed JUnit's limit of five minutes on those cores before it was two thirds done, so it is not in CI. `UpgradeTest`, `StorageUpgradeTest` and `VersionGuardTest` cover its parts.
 
 **`0c425d1a`.** `scripts/Export.java` and its script moved 1,792 cells, with three versions, keys of every byte and values of up to 1 MB. Families, limits, shard boundaries, timestamps and values all matched after the script had been run twice.
+
+**Version 5 to 6.** `0c90425f` ran the drill with `2a26eba5` as its new build, on seed 1030917806. It had 318,438 acknowledged writes, no failed request and no violation, and recovered 107 shards.
