@@ -9,7 +9,7 @@ C44's second case has one that was rejected for its cost, and K34's argument doe
    Two changed checks are also [weaker than they were](changed-checks.md): `NewOwnerTest`, and the file service's simulations, which no longer run at version 5.
 2. **The second after detection.** [`twentieth`](twentieth-with-quick-verdicts.md) gained only in detection, and its fence and bystanders got worse. The warm path and reopening before the bookkeeping are not built.
    A zone's loss took 2.3 s on a cut-down shape. `drill false-alarms` misses 4 of its 12 targets, and a stalled disk costs 0.6 to 1.2 s more than at version 5.
-3. **Everyday requests**: [the server](server-request-path.md) and [the client](client-request-path.md). The log is not compressed, rows are not encoded from cursors, and scans are not batched.
+3. **Everyday requests** are at [under half of HBase's rate, and batches have lost 11%](requests-at-version-6.md). See [the server](server-request-path.md) and [the client](client-request-path.md). The log is not compressed, rows are not encoded from cursors, and scans are not batched.
    Recording logs' lengths now makes 13 commits a second in the catalog, where it made 2, and may burden every run on one machine.
 4. **Failures on starved processors that nobody has traced.** `hostile` (seed 1399893053) and `stuck-lock --queued 3000` (1114705366) each had servers evicted. `failover` (1400919377) waited 18 s in two cases, whose clusters had stalled before their faults. `FalseAlarmsTest` failed once, on a wait before any fault.
 5. **Many clients.** Storms of connections are not shed, a turn of the core can exceed 100 ms, K19 and C70 are open, and `drill fleet` has not been run at 2,000 servers.
