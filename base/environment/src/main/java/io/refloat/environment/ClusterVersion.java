@@ -15,8 +15,11 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** docs/upgrading.md lists what this adds. */
   public static final ClusterVersion V6 = new ClusterVersion(6);
 
+  /** docs/upgrading.md lists what this adds. */
+  public static final ClusterVersion V7 = new ClusterVersion(7);
+
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = V6;
+  public static final ClusterVersion NEWEST = V7;
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;

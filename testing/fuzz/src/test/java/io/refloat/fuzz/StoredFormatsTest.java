@@ -11,19 +11,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               6, c7de1486",
-    "BLOCK,              6, ca66ba06",
-    "COLUMN_BLOCK,       6, c99480a8",
-    "SORTED_FILE,        6, 066fd1d9",
-    "SUMMARIZED_FILE,    6, d7a7b5d9",
-    "DEDUP_TABLE,        6, e8264628",
-    "MANIFEST,           6, 9c999c05",
-    "LOCATOR,            6, 831bedc8",
-    "FRAMES,             6, cdf6962c",
-    "CATALOG_COMMAND,    6, 3b510f1d",
-    "CATALOG_SNAPSHOT,   6, 09f0f5c6",
-    "PROCEDURE_LOG,      6, 69901d99",
-    "PROCEDURE_SNAPSHOT, 6, c5bb5baf",
+    "EDIT,               7, c7de1486",
+    "BLOCK,              7, ca66ba06",
+    "COLUMN_BLOCK,       7, c99480a8",
+    "SORTED_FILE,        7, 066fd1d9",
+    "SUMMARIZED_FILE,    7, d7a7b5d9",
+    "DEDUP_TABLE,        7, e8264628",
+    "MANIFEST,           7, 9c999c05",
+    "LOCATOR,            7, 831bedc8",
+    "FRAMES,             7, cdf6962c",
+    "CATALOG_COMMAND,    7, 3b510f1d",
+    "CATALOG_SNAPSHOT,   7, 09f0f5c6",
+    "PROCEDURE_LOG,      7, 69901d99",
+    "PROCEDURE_SNAPSHOT, 7, c5bb5baf",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
