@@ -36,8 +36,10 @@
     <module>tools/console</module>
     <module>clients/ycsb</module>
     <module>tools/localcluster</module>
-    <module>testing/drill</module>
     <module>tools/cli</module>
+    <module>testing/shim</module>
+    <module>testing/drill</module>
+    <module>testing/drillcli</module>
     <module>clients/gateway</module>
     <module>testing/fuzz</module>
   </modules>

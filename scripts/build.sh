@@ -32,15 +32,24 @@ build_in_turn() {
   [[ -e $build/ready ]] && return
   echo "refloat: building, which takes up to a few minutes the first time"
   remove_unused_builds
-  gather_jars "$build" || return 1
+  gather_build "$build" || return 1
   record_startup_cache "$build" || true
   # Sources that changed meanwhile are not the ones that the folder is named for.
   if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
 }
 
-# Makes the folder afresh, with a module (cli, unless one is named) and all that it needs in its lib.
+# Makes the folder afresh, with the product in its lib and the drills in its lib-drill.
+# Fault tests that start nodes themselves compile against lib alone, so that also has the shim.
+gather_build() {
+  local folder=$1
+  gather_jars "$folder" drillcli && mkdir "$folder/lib-drill" || return 1
+  mv "$folder"/lib/refloat-drillcli-*.jar "$folder/lib-drill"
+  copy_jars "$folder/lib-drill" drill simulation && copy_jars "$folder/lib" cli shim
+}
+
+# Makes the folder afresh, with a module and all that it needs in its lib.
 gather_jars() {
-  local folder=$1 module=${2:-cli}
+  local folder=$1 module=$2
   rm -rf "$folder" && mkdir -p "$folder"
   if ! "$root/dev" mvn --threads 4 --projects ":refloat-$module" --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
     >"$folder/maven.log" 2>&1; then
@@ -48,8 +57,14 @@ gather_jars() {
     echo "refloat: the build failed; see $folder/maven.log"
     return 1
   fi
-  cp "$root"/*/"$module/target/refloat-$module"-*.jar "$folder/lib"
-  rm -f "$folder"/lib/*-tests.jar # which an earlier run of the tests has left beside it
+  copy_jars "$folder/lib" "$module"
+}
+
+# Takes a folder, and the modules whose own jars go there.
+copy_jars() {
+  local module
+  for module in "${@:2}"; do cp "$root"/*/"$module/target/refloat-$module"-*.jar "$1" || return 1; done
+  rm -f "$1"/*-tests.jar # which an earlier run of the tests has left beside them
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

@@ -7,7 +7,7 @@ make_release() {
   local build name module
   build=$builds/$(sources_checksum)
   # Not a whole build, whose start-up cache the archive would leave behind.
-  [[ -e $build/ready ]] || { build=$root/target/release && gather_jars "$build" >&2; } || exit 1
+  [[ -e $build/ready ]] || { build=$root/target/release && gather_build "$build" >&2; } || exit 1
   name=refloat-$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")
   staging=$(mktemp -d)
   trap 'rm -rf "$staging"' EXIT
@@ -25,7 +25,8 @@ make_release() {
 gather_release() {
   local build=$1 into=$2
   mkdir -p "$into"/{bin,docs,scripts}
-  cp -R "$build/lib" "$root/LICENSE" "$into"
+  cp -R "$build"/{lib,lib-drill} "$root/LICENSE" "$into"
+  mv "$into"/lib/refloat-shim-*.jar "$into/lib-drill"
   cp "$root/scripts/released-refloat" "$into/bin/refloat"
   cp "$root"/scripts/{jdk.sh,launch.sh,jvm.options} "$into/scripts"
   cp "$root"/docs/{bigtable,deploying,operations}.md "$into/docs"

@@ -43,6 +43,7 @@ refloat cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 --catal
 refloat table create greetings --family f >/dev/null
 refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
+refloat drill simulation --help >/dev/null || fail "it has no drills"
 
 # HBase's jars, with their old protobuf, come first.
 sed 's/import com.google/import io.refloat.shaded.com.google/' "$root/examples/Hello.java" >Hello.java
@@ -53,7 +54,7 @@ coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 refloat cluster down >/dev/null
 
 # The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
-! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*)" || fail "an add-on is on everybody's class path"
+! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*|*drill*|*simulation*|*shim*)" || fail "an add-on is on everybody's class path"
 [[ $(refloat backup list --from s3://backups 2>&1 || true) == *'-s3 archive'* ]] || fail "it does not say that S3 is not installed"
 [[ $(tar -tf "${archive%.tar.gz}-s3.tar") == */lib-s3/sdk-core-* ]] || fail "the -s3 archive lacks the SDK"
 tar -xf "${archive%.tar.gz}-gateway.tar" -C "$home" --strip-components 1

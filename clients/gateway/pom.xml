@@ -56,6 +56,11 @@
           <scope>test</scope>
         </dependency>
         <dependency>
+          <groupId>io.refloat</groupId>
+          <artifactId>refloat-drill</artifactId>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
           <groupId>com.google.cloud</groupId>
           <artifactId>google-cloud-bigtable</artifactId>
           <version>${bigtable.version}</version>

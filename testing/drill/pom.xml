@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>io.refloat</groupId>
+      <artifactId>refloat-shim</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
       <artifactId>refloat-simulation</artifactId>
     </dependency>
     <dependency>

@@ -15,7 +15,31 @@
   <dependencies>
     <dependency>
       <groupId>io.refloat</groupId>
-      <artifactId>refloat-drill</artifactId>
+      <artifactId>refloat-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-fileservice</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-localcluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -61,6 +85,22 @@
         <filtering>true</filtering>
       </resource>
     </resources>
+    <plugins>
+      <plugin>
+        <!-- The tests of the drills' commands invoke them as this module's tests do. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -13,9 +13,7 @@ import io.refloat.cli.data.ImportCommand;
 import io.refloat.cli.data.IncrementCommand;
 import io.refloat.cli.data.PutCommand;
 import io.refloat.cli.data.ScanCommand;
-import io.refloat.cli.drill.BenchCommand;
-import io.refloat.cli.drill.DemoCommand;
-import io.refloat.cli.drill.DrillCommand;
+import io.refloat.cli.frame.CommandProvider;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
@@ -31,7 +29,9 @@ import io.refloat.cli.operations.SnapshotCommand;
 import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.operations.UpgradeCommand;
 import io.refloat.cli.run.RunCommand;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -44,7 +44,6 @@ import picocli.CommandLine.Option;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
           ClusterCommand.class,
           MachineCommand.class,
           StatusCommand.class,
@@ -68,8 +67,6 @@ public final class Main {
           RepairCommand.class,
           FileNodesCommand.class,
           CertsCommand.class,
-          DrillCommand.class,
-          BenchCommand.class,
           RunCommand.class,
           CompletionCommand.class);
 
@@ -86,6 +83,8 @@ public final class Main {
   }
 
   static Commands commands(Output output) {
-    return new Commands(new Main(), COMMANDS, output);
+    var all = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(CommandProvider.class).forEach(it -> all.addAll(it.commands()));
+    return new Commands(new Main(), all, output);
   }
 }

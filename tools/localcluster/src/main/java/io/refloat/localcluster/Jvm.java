@@ -30,9 +30,19 @@ public final class Jvm {
 
   /** The same, with {@code moreJars} at the end of its class path. */
   public static List<String> command(Path optionsFile, List<Path> moreJars) throws IOException {
+    return command(optionsFile, Stream.concat(ownClassPath(), moreJars.stream()));
+  }
+
+  /** The same, without the drills that this process may have. */
+  static List<String> nodeCommand(Path optionsFile) throws IOException {
+    return command(
+        optionsFile, ownClassPath().filter(jar -> !jar.resolveSibling("").endsWith("lib-drill")));
+  }
+
+  private static List<String> command(Path optionsFile, Stream<Path> classPath) throws IOException {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(options(optionsFile, classPath(moreJars)));
+    command.addAll(options(optionsFile, joined(classPath)));
     // In plain sight, which is how ./refloat knows that a build is still in use.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(
@@ -71,10 +81,12 @@ public final class Jvm {
     return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
-  private static String classPath(List<Path> moreJars) {
-    Stream<Path> own =
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).map(Path::of);
-    return Stream.concat(own, moreJars.stream())
+  private static Stream<Path> ownClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).map(Path::of);
+  }
+
+  private static String joined(Stream<Path> classPath) {
+    return classPath
         .map(entry -> entry.toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

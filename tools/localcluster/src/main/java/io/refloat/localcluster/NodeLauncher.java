@@ -52,7 +52,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
       String variable = "REFLOAT_JAVA_OPTS=" + String.join(" ", options);
       return new ArrayList<>(List.of("env", variable, launcher.get().toString()));
     }
-    List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
+    List<String> command = Jvm.nodeCommand(folder.home(node).resolve("jvm.options"));
     command.add(1, mark);
     command.addAll(options);
     command.add(Jvm.MAIN_CLASS);
@@ -70,7 +70,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
 
   private void check(Node node, List<String> jvmOptions, Path home)
       throws IOException, InterruptedException {
-    List<String> command = Jvm.command(folder.root().resolve("check.options"));
+    List<String> command = Jvm.nodeCommand(folder.root().resolve("check.options"));
     command.addAll(jvmOptions);
     command.addAll(List.of("-XX:-AlwaysPreTouch", Jvm.MAIN_CLASS));
     command.addAll(arguments(node));

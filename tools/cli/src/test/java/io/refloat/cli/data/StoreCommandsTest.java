@@ -335,17 +335,6 @@ class StoreCommandsTest {
     }
   }
 
-  @Test
-  void aDrillDoesNotBeginOnAnotherClusterThanItsAddressNames(@TempDir Path scratch) {
-    String other = "--cluster=5@" + LocalCluster.open(folder).layout().coordinators().getFirst();
-
-    var drill =
-        Invocation.inProcess(
-            "drill", "witness", other, "--for=1s", "--shards=2", "--scratch=" + scratch);
-
-    assertThat(drill.err()).contains("not to cluster 5").doesNotContain("Seed");
-  }
-
   /** It takes real sockets, whose event loop the callback must not hold up. */
   @Test
   void aCallbackThatWaitsForAllOfItsReadsGetsThem() {

@@ -8,6 +8,7 @@ import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
 import io.refloat.drill.stage.Shape;
+import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
@@ -74,6 +75,20 @@ class OutsideFaultTest {
     Invocation drill = Invocation.inProcess("drill", "rack-loss", "--fault", "outside");
     assertThat(drill.exitCode()).isNotZero();
     assertThat(drill.err()).contains("--cluster", "--lose-rack");
+  }
+
+  @Test
+  void aDrillDoesNotBeginOnAnotherClusterThanItsAddressNames() throws Exception {
+    try (var throwaway = new ThrowawayCluster(scratch, new ClusterShape(3, 1, 3, 1))) {
+      throwaway.cluster().up(_ -> {});
+      String other = "--cluster=5@" + throwaway.cluster().layout().coordinators().getFirst();
+
+      var drill =
+          Invocation.inProcess(
+              "drill", "witness", other, "--for=1s", "--shards=2", "--scratch=" + scratch);
+
+      assertThat(drill.err()).contains("not to cluster 5").doesNotContain("Seed");
+    }
   }
 
   private void startMembers(LocalCluster cluster) throws IOException {
