@@ -14,7 +14,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
-import io.refloat.protocol.PerCallerQueue;
+import io.refloat.protocol.fairness.PerCallerQueue;
 import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.refloat.protocol.fairness.Connections;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import java.util.ArrayDeque;

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.refloat.protocol.fairness.Connections;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HashSet;

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.refloat.protocol.fairness.Connections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -26,6 +26,7 @@ import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.recovery.WalFencer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
@@ -99,7 +100,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     operationLog = new OperationLog(term.environment().metrics());
     time = new Timekeeping(term, clocks, settings.trustClocks());
 
-    var evictions = new Evictions(term.environment().metrics(), detector, term::nanos);
+    var evictions =
+        new Evictions(
+            term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
     var muster = new PlacementGate(detector, term.timeouts());
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions, topology);

@@ -11,6 +11,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.environment.Metrics;
@@ -107,7 +108,7 @@ class ExcessTest {
         new MembershipService(
             term.engine(),
             detector,
-            new Evictions(Metrics.NONE, detector, () -> 0),
+            new Evictions(Metrics.NONE, detector, () -> 0, RecoverServer::declareDead),
             new ReportedLoads(),
             new Timekeeping(
                 term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false));

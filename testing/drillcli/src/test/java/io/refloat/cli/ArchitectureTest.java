@@ -1,5 +1,6 @@
 package io.refloat.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -25,6 +26,7 @@ class ArchitectureTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(place -> !place.contains("-tests.jar"))
           .importPackages("io.refloat");
 
   /** Clocks, timed waits, threads and randomness that do not come from the Environment. */
@@ -84,9 +86,17 @@ class ArchitectureTest {
     slices().matching("io.refloat.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
+  /** The network assembles the packages below it, but programs know it by its present name. */
   @Test
-  void theFileServicesPackagesFormNoCycle() {
-    slices().matching("io.refloat.fileservice.(**)").should().beFreeOfCycles().check(PRODUCT);
+  void packagesFormNoCycle() {
+    slices()
+        .matching("io.refloat.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            belongToAnyOf(GrpcNetwork.class),
+            resideInAnyPackage("..protocol.paths", "..protocol.probes"))
+        .check(PRODUCT);
   }
 
   @Test

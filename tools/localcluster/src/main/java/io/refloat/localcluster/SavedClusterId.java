@@ -2,7 +2,7 @@ package io.refloat.localcluster;
 
 import io.refloat.protocol.ClusterAddress;
 import io.refloat.protocol.ClusterBinding;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

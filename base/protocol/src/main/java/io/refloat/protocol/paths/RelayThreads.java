@@ -1,6 +1,6 @@
 package io.refloat.protocol.paths;
 
-import io.refloat.protocol.PerCallerQueue;
+import io.refloat.protocol.fairness.PerCallerQueue;
 
 /**
  * Bounds one kind of work that a relay does for others, each piece on a thread of its own. When

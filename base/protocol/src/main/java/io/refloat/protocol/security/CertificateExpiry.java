@@ -5,7 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.Connections;
+import io.refloat.protocol.fairness.Connections;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Future;

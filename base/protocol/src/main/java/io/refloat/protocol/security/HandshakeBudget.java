@@ -1,7 +1,7 @@
 package io.refloat.protocol.security;
 
 import io.netty.channel.EventLoop;
-import io.refloat.protocol.PerCallerQueue;
+import io.refloat.protocol.fairness.PerCallerQueue;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

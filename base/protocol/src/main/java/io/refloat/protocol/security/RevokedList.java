@@ -3,7 +3,7 @@ package io.refloat.protocol.security;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Sets;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -9,7 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -3,7 +3,7 @@ package io.refloat.protocol.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.util.CertificateUtils;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,6 @@
 package io.refloat.coordinator.detection;
 
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterState;
@@ -22,8 +21,20 @@ public final class Evictions {
   private final Metrics metrics;
   private final FailureDetector detector;
   private final LongSupplier nanos;
+  private final RecoveryStarter recovery;
 
-  public Evictions(Metrics metrics, FailureDetector detector, LongSupplier nanos) {
+  /** Records a server's death, and begins to bring its shards back. */
+  public interface RecoveryStarter {
+    void declareDead(
+        Transaction<ClusterState, ClusterChange, Effect> transaction,
+        IncarnationId server,
+        String cause,
+        boolean crashed);
+  }
+
+  public Evictions(
+      Metrics metrics, FailureDetector detector, LongSupplier nanos, RecoveryStarter recovery) {
+    this.recovery = recovery;
     this.detector = detector;
     this.nanos = nanos;
     this.metrics = metrics;
@@ -53,7 +64,7 @@ public final class Evictions {
             server,
             why.lasted().toNanos() / 1_000,
             detector.wasSeenAlive(server, nanos.getAsLong()));
-    RecoverServer.declareDead(transaction, server, cause.text, cause.provesCrash());
+    recovery.declareDead(transaction, server, cause.text, cause.provesCrash());
     transaction.change(new ClusterChange.HistoryRecorded(ClusterHistory.of(detection)));
     // Not before it is durable: a deposed coordinator's verdicts come to nothing.
     transaction.send(

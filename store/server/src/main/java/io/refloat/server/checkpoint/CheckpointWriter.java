@@ -2,9 +2,11 @@ package io.refloat.server.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.server.checkpoint.CheckpointManifest.Listing;
-import io.refloat.server.checkpoint.CheckpointManifest.PlacedList;
-import io.refloat.server.checkpoint.CheckpointManifest.PlacedRun;
+import io.refloat.server.manifest.CheckpointManifest;
+import io.refloat.server.manifest.CheckpointManifest.Listing;
+import io.refloat.server.manifest.CheckpointManifest.PlacedList;
+import io.refloat.server.manifest.CheckpointManifest.PlacedRun;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.SealedRuns;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.run.SortedRun;

@@ -1,7 +1,8 @@
 package io.refloat.server.checkpoint;
 
-import io.refloat.server.checkpoint.CheckpointManifest.Listing;
 import io.refloat.server.checkpoint.CheckpointWriter.Written;
+import io.refloat.server.manifest.CheckpointManifest.Listing;
+import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;

@@ -1,7 +1,7 @@
 package io.refloat.server.hosting;
 
 import io.refloat.protocol.control.PrepareRequest;
-import io.refloat.server.checkpoint.ManifestLocation;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.server.recovery.RecoveryContext;
 import io.refloat.server.recovery.RecoveryWire;
 import io.refloat.shard.ShardContext;

@@ -1,7 +1,7 @@
 package io.refloat.server.recovery;
 
 import io.refloat.protocol.Address;
-import io.refloat.server.checkpoint.ManifestLocation;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.storage.FencedLog.Span;
 import java.util.ArrayList;
 import java.util.Collections;

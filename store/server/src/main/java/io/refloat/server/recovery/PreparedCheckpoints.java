@@ -1,8 +1,8 @@
 package io.refloat.server.recovery;
 
 import io.refloat.environment.Environment;
-import io.refloat.server.checkpoint.CheckpointReader;
-import io.refloat.server.checkpoint.ManifestLocation;
+import io.refloat.server.manifest.CheckpointReader;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;
 import io.refloat.storage.SharedStorage;

@@ -9,7 +9,7 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.control.UnflushedEpoch;
-import io.refloat.server.checkpoint.ManifestLocation;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.server.recovery.FencedWal.Splitter;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;

@@ -2,9 +2,9 @@ package io.refloat.server.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.server.checkpoint.CheckpointReader;
-import io.refloat.server.checkpoint.ManifestLocation;
 import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.manifest.CheckpointReader;
+import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.protocol.manifest.StoredManifest;
+import io.refloat.server.manifest.CheckpointManifest;
 import io.refloat.shard.model.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -14,7 +14,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.TableInfo;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;

@@ -3,7 +3,7 @@ package io.refloat.cli.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.util.HexFormat;
 
 /**

@@ -1,6 +1,6 @@
 package io.refloat.cli.frame;
 
-import io.refloat.protocol.TextLines;
+import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.refloat.server.checkpoint;
+package io.refloat.server.manifest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * @param earlierFiles by number, those that hold runs, apart from the manifest's own
  * @param hotLists where each epoch's list of hot blocks lies, if it has one
  */
-record CheckpointManifest(
+public record CheckpointManifest(
     SequencedMap<Long, Locator> earlierFiles,
     SequencedMap<Epoch, Listing> epochs,
     SequencedMap<Epoch, PlacedList> hotLists) {
@@ -42,26 +42,26 @@ record CheckpointManifest(
    * @param flushedThrough those up to this counter are in recorded files
    * @param runs those that follow, in order
    */
-  record Listing(long flushedThrough, List<PlacedRun> runs) {
-    static final Listing NOTHING = new Listing(0, List.of());
+  public record Listing(long flushedThrough, List<PlacedRun> runs) {
+    public static final Listing NOTHING = new Listing(0, List.of());
   }
 
-  record PlacedRun(RunOutline outline, long file, long offset) {}
+  public record PlacedRun(RunOutline outline, long file, long offset) {}
 
-  record PlacedList(long file, long offset, int bytes) {}
+  public record PlacedList(long file, long offset, int bytes) {}
 
-  static CheckpointManifest empty() {
+  public static CheckpointManifest empty() {
     return new CheckpointManifest(
         new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
   }
 
   /** What lets a manifest of this length be found when nobody has a record of its place. */
-  static ByteBuffer trailer(int bytes) {
+  public static ByteBuffer trailer(int bytes) {
     return ByteBuffer.allocate(TRAILER_BYTES).putInt(bytes).putLong(MARK).flip();
   }
 
   /** Empty if an earlier release wrote the file, with no trailer. */
-  static Optional<CheckpointManifest> atEndOf(FileReader file) {
+  public static Optional<CheckpointManifest> atEndOf(FileReader file) {
     long end = file.length() - TRAILER_BYTES;
     if (end < 0) {
       return Optional.empty();
@@ -74,7 +74,7 @@ record CheckpointManifest(
   }
 
   /** All that any of these manifests has in those files, each edit once. It may have gaps. */
-  static CheckpointManifest ofRunsIn(Set<Long> files, List<CheckpointManifest> manifests) {
+  public static CheckpointManifest ofRunsIn(Set<Long> files, List<CheckpointManifest> manifests) {
     CheckpointManifest joined = empty();
     for (CheckpointManifest manifest : manifests) {
       manifest.epochs.forEach(
@@ -106,11 +106,11 @@ record CheckpointManifest(
     return kept;
   }
 
-  Listing of(Epoch epoch) {
+  public Listing of(Epoch epoch) {
     return epochs.getOrDefault(epoch, Listing.NOTHING);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     var stored = StoredManifest.newBuilder();
     earlierFiles.forEach(
         (number, locator) ->
@@ -137,7 +137,7 @@ record CheckpointManifest(
     return stored.build().toByteArray();
   }
 
-  static CheckpointManifest decode(ByteBuffer bytes) {
+  public static CheckpointManifest decode(ByteBuffer bytes) {
     StoredManifest stored;
     try {
       stored = StoredManifest.parseFrom(bytes);

@@ -1,4 +1,4 @@
-package io.refloat.server.checkpoint;
+package io.refloat.server.manifest;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.control.ManifestPlaceOrBuilder;
@@ -14,7 +14,7 @@ public record ManifestLocation(long file, Locator locator, long offset, int byte
         place.getBytes());
   }
 
-  void encodeInto(io.refloat.protocol.control.ManifestPlace.Builder place) {
+  public void encodeInto(io.refloat.protocol.control.ManifestPlace.Builder place) {
     place
         .setFile(file)
         .setLocator(ByteString.copyFrom(locator.toBytes()))

@@ -1,9 +1,9 @@
-package io.refloat.server.checkpoint;
+package io.refloat.server.manifest;
 
 import io.refloat.protocol.StorageLayout;
-import io.refloat.server.checkpoint.CheckpointManifest.Listing;
-import io.refloat.server.checkpoint.CheckpointManifest.PlacedList;
-import io.refloat.server.checkpoint.CheckpointManifest.PlacedRun;
+import io.refloat.server.manifest.CheckpointManifest.Listing;
+import io.refloat.server.manifest.CheckpointManifest.PlacedList;
+import io.refloat.server.manifest.CheckpointManifest.PlacedRun;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.file.FileBytes;
 import io.refloat.shard.file.HotBlocks;

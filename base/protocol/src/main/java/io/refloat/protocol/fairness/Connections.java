@@ -1,4 +1,4 @@
-package io.refloat.protocol;
+package io.refloat.protocol.fairness;
 
 import io.netty.channel.Channel;
 

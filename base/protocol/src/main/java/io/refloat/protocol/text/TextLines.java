@@ -1,4 +1,4 @@
-package io.refloat.protocol;
+package io.refloat.protocol.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,2 @@
+/** Files that people type. */
+package io.refloat.protocol.text;
