@@ -20,7 +20,7 @@ In each case the cluster sees exactly what it sees in another, in which it must 
 |---|---|---|
 | Most clocks are ahead at a cold start, or for over a minute. Timestamps are ahead, and stay so in the rows that were written, until the true time has caught up | A long outage, or clocks that have been mended. A row's timestamps cannot go back afterwards, or a later put would hide behind an earlier one | `aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended` |
 | After an outage no majority of right clocks is up. Timestamps are behind by its length, until there is one, or the operator vouches for the rest with `--trust-clocks` | A short outage, after which the machines that are up are ahead. To believe them would cause the case above, which does not heal | `halfOfTheMachinesGiveTrueTimestampsAfterAnOutage` |
-| Most clocks are ahead for longer than a limit on age, and than three minutes, or from the cluster's first start. A cell that a client stamps with the true time expires early | Right clocks, and a client whose own is behind. Its cells are old by their timestamps, and must expire. One that would expire on arrival [is refused](#a-young-cell-was-acknowledged-and-expired-at-once-c4) | `aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit` |
+| Most clocks are ahead, and the cluster is shown no clock that is right. A cell that brings a true timestamp expires early. That needs a client whose clock is ahead too and whose timestamps come from elsewhere, or a caller that shows no clock behind a gateway that is ahead, or `eca08f7b`'s client | Right clocks, and a load of data that is so much older. Every message and every clock reads the same in both, and there the put must be taken and its cell must expire. Wherever a clock that is shown disagrees, [the put is refused](#a-young-cell-was-acknowledged-and-expired-early-c4) | `aCellWithATrueTimestampOutlastsClocksThatAreAllAheadWithItsClients` |
 
 A fourth case was listed here: an expired cell showed again when most clocks went back, and that seemed the price of keeping new cells. The argument overlooked that old and new cells differ in their sequence. [Horizons](horizons.md) cured it (`anExpiredCellStaysHiddenWhenAllClocksGoBack`).
 
@@ -47,13 +47,35 @@ It keeps its order while it holds a cell that lies ahead, and gets true timestam
 
 Tests: `RunningTimeTest.aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended`, which was the known bug's, and `DataModelTest.onlyTheRowsThatWereStampedAheadStayAhead`.
 
-### A young cell was acknowledged and expired at once (C4)
+### A young cell was acknowledged and expired early (C4)
 
 We had argued that this looks like a load of old data. It does not: every write carries its client's wall clock, by which old data is old and this cell is new.
-Nobody can tell whose clock is right, but either way the client did not mean to write a dead cell. So the put is refused, with both clocks' difference, if the client is over 10 s behind, the cell has expired, and the client takes it for less than half of its limit old.
-The half spares a load of old data from a client that is only a little behind. A request that was held up looks the same, so the refusal is one that clients retry, each time with a new reading of their clock.
+Nobody can tell whose clock is right, but either way the cell would not last as its client expects.
 
-Test: `RunningTimeTest.aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot`.
+Our first cure refused only a cell that had expired on arrival. [An independent reader](promise-check-version-6.md#the-arguments-that-no-cure-exists) showed that this was too little. Expiry follows a step only after some minutes, and puts were taken and lost in between. Nor did it help against a step that is shorter than the limit.
+
+| option | verdict |
+|---|---|
+| Compare with the time of timestamps too | Leaves every step that is shorter than the limit |
+| Work out from the steps when the cell will expire | Exact, but a line is remembered only for one limit, so it spares just the first seconds after a step |
+| Allow a lag of some part of the limit | A hundredth of a year is over three days of cells |
+| Store the lag with the cell, and keep it longer | A new stored form, and expiry would no longer be in the order of timestamps, on which horizons and skipped blocks rest |
+| **Refuse a client's own timestamp in a family with a limit on age, while its clock is over 10 s behind** | Taken (`EditBuilder.requireAgreedAge`). Only a cell that is past the limit by the client's clock too is let through |
+
+So an acknowledged cell lasts until it is as old as its limit by its client's clock, less 10 s. If the put comes after a step, the clocks agreed. If it comes before, its line is remembered for a whole limit after the step.
+A timestamp in the future counts as of its put here: such a cell lasts its whole limit, but a later step can take its lead. The 10 s are what two clocks may differ by when both are within the promised 5 s.
+
+A request that was held up looks the same, so the refusal is one that clients retry, each time with a new reading of their clock. We looked for neighbours and found three:
+
+- **A gateway** showed its own clock, which is likely to be wrong with the cluster's. Google's Java client stamps its cells and says when each attempt began, so the gateway now passes that clock on. Its caller is told `UNAVAILABLE` at once, with the reason.
+- **A limit that is given later** would have expired young cells that were put while there was none. So the client compares the cluster's time with its own before it lowers an age. If it is behind, it scans the family for such a cell, and refuses if it finds one or runs out of time (`AgeLimitCheck`).
+  We first refused without looking, and `ColdStartRun` failed: cells that servers stamped are in no danger, and their limits must stay alterable. Bigtable's admin calls show no clock, so there it is the gateway's.
+- The lag was worked out when a call arrived, before a server that had just woken had caught up. It is now worked out under the shard's lock.
+
+The price is that one client or gateway whose clock is over 10 s slow gets errors, where it got cells that lived that much less. A gateway's slow clock does not matter to callers that show their own.
+
+Tests: `RunningTimeTest` has `aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot`, `aCellThatAClientStampedIsRefusedOrLastsItsLimitThoughAllClocksAreAhead` and `noLimitOnAgeIsGivenWhileAllClocksAreAheadOfTheOperators`.
+The gateway's is `CallersClockTest.aPutThatWouldExpireSoonerThanItsCallerExpectsIsRefused`.
 
 C5 has no such part. With half of the machines up, two right clocks after a long outage send the same messages as two wrong ones after a short one.
 

@@ -63,13 +63,16 @@ public final class Admin {
   private final ActiveCoordinator coordinator;
   private final Environment environment;
   private final Executor callbacks;
+  private final AgeLimitCheck ageLimits;
   private final Duration timeout;
 
   Admin(
       ActiveCoordinator coordinator,
       Environment environment,
       Executor callbacks,
-      Duration timeout) {
+      Duration timeout,
+      AgeLimitCheck ageLimits) {
+    this.ageLimits = ageLimits;
     this.callbacks = callbacks;
     this.coordinator = coordinator;
     this.environment = environment;
@@ -119,10 +122,13 @@ public final class Admin {
       environment.secureRandom().nextBytes(token);
       message = message.toBuilder().setToken(HexFormat.of().formatHex(token)).build();
     }
-    return RefloatException.translating(
-        change(AdminGrpc.getSubmitMethod(), message, left).thenApply(SubmitReply::getId),
-        true,
-        completer);
+    SubmitRequest named = message;
+    var list = ListTablesRequest.getDefaultInstance();
+    CompletableFuture<SubmitReply> reply =
+        ageLimits
+            .of(named, () -> unless(left, () -> call(AdminGrpc.getListTablesMethod(), list)))
+            .thenCompose(checked -> change(AdminGrpc.getSubmitMethod(), named, left));
+    return RefloatException.translating(reply.thenApply(SubmitReply::getId), true, completer);
   }
 
   /**

@@ -39,8 +39,9 @@ public final class RefloatClient implements AutoCloseable {
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
     this.callbacks = new CallbackThreads(environment);
-    this.admin = new Admin(coordinator, environment, callbacks, options.timeout());
     this.rows = router.transport();
+    var ageLimits = new AgeLimitCheck(this::table, environment, options.timeout());
+    this.admin = new Admin(coordinator, environment, callbacks, options.timeout(), ageLimits);
   }
 
   private RefloatClient(RefloatClient shared, RowTransport rows) {

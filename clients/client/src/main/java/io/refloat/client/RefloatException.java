@@ -40,7 +40,8 @@ public class RefloatException extends RuntimeException {
     ROLLED_BACK,
     /**
      * The client was closed, the waiting thread was interrupted, a change was abandoned or had to
-     * follow one whose outcome is unknown, or a family was dropped while a scan was reading it.
+     * follow one whose outcome is unknown, a family was dropped while a scan was reading it, or the
+     * clock of a {@linkplain RowChange#stampedByClockAhead proxy's caller} is behind.
      */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
@@ -191,7 +192,7 @@ public class RefloatException extends RuntimeException {
       case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
       case DENIED -> Code.PERMISSION_DENIED;
-      case CLOSED, FAMILY_DROPPED -> Code.ABORTED;
+      case CLOSED, FAMILY_DROPPED, AUTHOR_BEHIND -> Code.ABORTED;
     };
   }
 

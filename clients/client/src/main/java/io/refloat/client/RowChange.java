@@ -9,7 +9,9 @@ import io.refloat.protocol.data.Condition;
 import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Mutations of one row, which take effect in order, all or none, exactly once. A delete removes
@@ -49,7 +51,9 @@ public final class RowChange {
 
   /**
    * Sets the version with this timestamp. Reads return the highest timestamp first. A table whose
-   * granularity is milliseconds refuses any but a multiple of 1000.
+   * granularity is milliseconds refuses any but a multiple of 1000. A family with a limit on age
+   * refuses it while this machine's clock is over 10 s behind the cluster's, as it would expire
+   * early.
    */
   public RowChange put(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
@@ -112,6 +116,16 @@ public final class RowChange {
    */
   public RowChange keepingFutureTimestamps() {
     change.setKeepsFutureTimestamps(true);
+    return this;
+  }
+
+  /**
+   * For a proxy: says that the timestamps were chosen by a caller whose clock is so far ahead of
+   * this machine's, or behind it if that is negative. Servers then compare that clock with their
+   * time, and refuse a put that would expire sooner than the caller expects.
+   */
+  public RowChange stampedByClockAhead(Duration ahead) {
+    change.setAuthorAheadMicros(TimeUnit.MICROSECONDS.convert(ahead));
     return this;
   }
 

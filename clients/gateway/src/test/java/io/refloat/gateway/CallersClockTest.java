@@ -2,12 +2,18 @@ package io.refloat.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.cloud.bigtable.admin.v2.models.GCRules;
+import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
 import com.google.cloud.bigtable.data.v2.models.ReadModifyWriteRow;
+import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Google's Java client behind a proxy, on a machine whose clock keeps being set back. */
@@ -29,6 +35,26 @@ class CallersClockTest extends BigtableTestCase {
         assertThat(System.nanoTime() - giveUp).as("no attempt was doubted").isNegative();
       }
     }
+  }
+
+  /** The gateway's own clock agrees with the cluster's, as it does when both are wrong alike. */
+  @Test
+  void aPutThatWouldExpireSoonerThanItsCallerExpectsIsRefused() throws Exception {
+    cluster.admin.modifyFamilies(
+        ModifyColumnFamiliesRequest.of(name)
+            .addFamily("aged", GCRules.GCRULES.maxAge(3, TimeUnit.HOURS)));
+    clock.ahead = Duration.ofHours(-2);
+    long micros = Instant.now().plus(clock.ahead).toEpochMilli() * 1_000;
+    var settings = clock.settingsFor(cluster.address());
+    settings.stubSettings().mutateRowSettings().setRetryableCodes();
+    try (BigtableDataClient client = BigtableDataClient.create(settings.build())) {
+      assertFails(
+          Status.Code.UNAVAILABLE,
+          "s behind the cluster's time",
+          () -> client.mutateRow(RowMutation.create(table, "r", set("aged", "q", micros, "v"))));
+      client.mutateRow(RowMutation.create(table, "r", set("f", "q", micros, "v")));
+    }
+    assertThat(read("r")).containsExactly("f:q@" + micros + "=v");
   }
 
   private BigtableDataSettings settings() {

@@ -1,6 +1,6 @@
 package io.refloat.shard;
 
-import io.refloat.shard.edit.EditBuilder;
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.model.Change;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -61,6 +61,6 @@ final class TimestampPicker {
   }
 
   private boolean isFloorAheadOf(long nowMicros) {
-    return history.pickedTimestamp() - nowMicros > EditBuilder.MOST_SKEW_MICROS;
+    return history.pickedTimestamp() - nowMicros > ClockLimits.MOST_SKEW_MICROS;
   }
 }

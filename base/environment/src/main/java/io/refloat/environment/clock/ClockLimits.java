@@ -15,6 +15,9 @@ public record ClockLimits(long agreement, long period, long skew, long settling)
   /** So many nodes of storage are anchored and asked. Two machines are left if a rack is lost. */
   public static final int STORAGE_NODES_ASKED = 4;
 
+  /** Two wall clocks that are both within the promised 5 s of the true time may differ by this. */
+  public static final long MOST_SKEW_MICROS = 10_000_000;
+
   public static ClockLimits of(Timeouts timeouts) {
     return new ClockLimits(
         micros(timeouts.clockAgreement()),

@@ -15,6 +15,7 @@ public final class RequestFailure extends CompletionException {
     NO_SUCH_TABLE,
     NO_SUCH_FAMILY,
     FAMILY_DROPPED,
+    AUTHOR_BEHIND,
     TIMED_OUT,
     STORAGE_FULL,
     OVERLOADED,

@@ -7,6 +7,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
+import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Refusal;
 import java.time.Duration;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each request until it is answered or its time is up. It follows each table's map as it
@@ -275,8 +277,7 @@ public final class Router implements AutoCloseable {
 
   private void refused(Attempt attempt, Refusal refusal) {
     Request request = attempt.request;
-    Reason last =
-        refusal.getNoSuchFamily() ? Reason.NO_SUCH_FAMILY : FINAL_REFUSALS.get(refusal.getReason());
+    Reason last = reasonToGiveUp(request, refusal);
     if (last != null) {
       giveUp(request, last, refusal.getMessage());
       return;
@@ -308,6 +309,18 @@ public final class Router implements AutoCloseable {
     } else {
       retryLater(request, why, hint);
     }
+  }
+
+  private static @Nullable Reason reasonToGiveUp(Request request, Refusal refusal) {
+    // Only the author can read its clock anew.
+    if (refusal.getClockBehind()
+        && request.body instanceof Change change
+        && change.getAuthorAheadMicros() < 0) {
+      return Reason.AUTHOR_BEHIND;
+    }
+    return refusal.getNoSuchFamily()
+        ? Reason.NO_SUCH_FAMILY
+        : FINAL_REFUSALS.get(refusal.getReason());
   }
 
   /** Only the shard's scout tries again. */

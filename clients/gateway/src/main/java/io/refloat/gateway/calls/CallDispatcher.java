@@ -60,6 +60,7 @@ public final class CallDispatcher {
             (stream, headers) -> {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
               if (WRITES.contains(endpoint.name)) {
+                call.compareClocks(headers);
                 call.countDelay(lateAttempts, headers, stream.getAttributes());
               }
               call.finishAtDeadline();

@@ -13,11 +13,13 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.internal.GrpcUtil;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.Timeouts;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.CallerPings;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,7 @@ public final class GatewayCall {
   private volatile Context.@Nullable CancellableContext context;
   private volatile Optional<String> caller = Optional.empty();
   private volatile Optional<Duration> timeout = Optional.empty();
+  private volatile Duration callersClockAhead = Duration.ZERO;
   private final long beganNanos;
   private volatile @Nullable Status ended;
 
@@ -110,6 +113,13 @@ public final class GatewayCall {
 
   public ClientLibrary library() {
     return library;
+  }
+
+  /**
+   * How far the caller's clock is ahead of this machine's. Zero if they agree, or it is unknown.
+   */
+  public Duration callersClockAhead() {
+    return callersClockAhead;
   }
 
   /** An empty reservation, which its user closes. */
@@ -261,6 +271,14 @@ public final class GatewayCall {
     timeout = Optional.ofNullable(headers.get(GrpcUtil.TIMEOUT_KEY)).map(Duration::ofNanos);
 
     headers.discardAll(GrpcUtil.TIMEOUT_KEY);
+  }
+
+  void compareClocks(Metadata headers) {
+    long began = LateAttempts.beganMicros(headers);
+    var ahead = Duration.of(began - environment.wallMicros(), ChronoUnit.MICROS);
+    if (began >= 0 && ahead.abs().compareTo(Timeouts.DEFAULT.clockSkew()) > 0) {
+      callersClockAhead = ahead;
+    }
   }
 
   /** Takes off the timeout what the call has spent on its way, or ends it if that is too much. */

@@ -48,8 +48,8 @@ final class LateAttempts {
 
   /** What was left of the timeout on arrival. Throws the answer to one that must come again. */
   Duration timeLeft(Duration timeout, long arrivedNanos, Metadata headers, Attributes connection) {
-    long began = number(headers, BEGAN).orElse(-1);
-    if (began < 0 || began > LATEST_MICROS) {
+    long began = beganMicros(headers);
+    if (began < 0) {
       return timeout;
     }
     CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
@@ -70,6 +70,12 @@ final class LateAttempts {
       clock.noteLateWithoutProof(delay);
     }
     throw comeAgain();
+  }
+
+  /** When the attempt began by its caller's wall clock, or a negative number if it does not say. */
+  static long beganMicros(Metadata headers) {
+    long began = number(headers, BEGAN).orElse(-1);
+    return began > LATEST_MICROS ? -1 : began;
   }
 
   /** With RetryInfo, clients also repeat what they otherwise never would, such as an increment. */

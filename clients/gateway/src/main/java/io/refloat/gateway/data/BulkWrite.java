@@ -54,8 +54,7 @@ final class BulkWrite {
     for (int index = 0; index < entries.size(); index++) {
       MutateRowsRequest.Entry entry = entries.get(index);
       try {
-        var own =
-            RowMutations.atLeastOne(entry.getRowKey(), entry.getMutationsList(), call.library());
+        var own = RowMutations.atLeastOne(entry.getRowKey(), entry.getMutationsList(), call);
         byRow
             .computeIfAbsent(own.row(), _ -> new ArrayList<>(1))
             .add(

@@ -7,7 +7,7 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.RowChange;
-import io.refloat.gateway.calls.ClientLibrary;
+import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.filter.Pushdown;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import io.refloat.gateway.filter.TimeInterval;
@@ -37,15 +37,15 @@ final class RowMutations {
 
   private final ByteString row;
   private final List<Mutation> mutations;
-  private final ClientLibrary library;
+  private final GatewayCall call;
   private final Map<ColumnName, List<RangedDelete>> rangedDeletes = new LinkedHashMap<>();
 
   private record RangedDelete(int position, TimeInterval times) {}
 
   /** Throws if a mutation is at fault. There may be none. */
-  RowMutations(ByteString row, List<Mutation> mutations, ClientLibrary library) {
+  RowMutations(ByteString row, List<Mutation> mutations, GatewayCall call) {
     this.row = row;
-    this.library = library;
+    this.call = call;
     this.mutations = mutations;
     int count = 0;
     for (int position = 0; position < mutations.size(); position++) {
@@ -64,11 +64,11 @@ final class RowMutations {
     }
   }
 
-  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations, ClientLibrary library) {
+  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations, GatewayCall call) {
     if (mutations.isEmpty()) {
       throw invalid("a row's change needs at least one mutation");
     }
-    return new RowMutations(row, mutations, library);
+    return new RowMutations(row, mutations, call);
   }
 
   /** The mutations of all {@code parts}, which are of one row, in their order. */
@@ -79,7 +79,7 @@ final class RowMutations {
         : new RowMutations(
             first.row,
             parts.stream().flatMap(part -> part.mutations.stream()).toList(),
-            first.library);
+            first.call);
   }
 
   /** The columns in which it sets a cell. */
@@ -128,7 +128,7 @@ final class RowMutations {
 
   /** The change for a row that has {@code stored}, among which may be cells of other columns. */
   RowChange toChange(List<Cell> stored) {
-    RowChange change = RowChange.of(row);
+    RowChange change = RowChange.of(row).stampedByClockAhead(call.callersClockAhead());
     for (ColumnName column : columnsRead()) {
       change.deleteColumn(column.family(), Objects.requireNonNull(column.qualifier()));
     }
@@ -177,7 +177,7 @@ final class RowMutations {
       change.put(family, qualifier, cell.getValue());
     } else if (isStampedByLibrary(mutations.get(position)) && micros % 1_000 != 0) {
       change.putRounded(family, qualifier, micros, cell.getValue());
-    } else if (library.isHBase()) {
+    } else if (call.library().isHBase()) {
       change.putInPlaceOfAny(family, qualifier, micros, cell.getValue());
     } else {
       change.putInPlace(family, qualifier, micros, cell.getValue());

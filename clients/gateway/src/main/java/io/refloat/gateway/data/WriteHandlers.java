@@ -46,7 +46,7 @@ public final class WriteHandlers {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     apply(
         table,
-        RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList(), call.library()),
+        RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList(), call),
         call);
     return MutateRowResponse.getDefaultInstance();
   }
@@ -70,8 +70,8 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
-    var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call.library());
-    var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call.library());
+    var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call);
+    var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call);
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
       throw invalid("there must be true_mutations or false_mutations");
     }

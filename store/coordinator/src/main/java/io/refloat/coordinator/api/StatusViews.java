@@ -41,7 +41,7 @@ final class StatusViews {
 
   static ListTablesReply tables(ClusterState state, FailureDetector detector) {
     var availability = Availability.of(state, detector);
-    var reply = ListTablesReply.newBuilder();
+    var reply = ListTablesReply.newBuilder().setTimeMicros(state.time().micros());
     for (TableState table : state.tables()) {
       if (table.stage() == TableState.Stage.SERVING) {
         reply

@@ -14,4 +14,9 @@ public record TimeRecord(
     long runningMicros, TimeSteps steps, boolean inDoubt, int machines, long countedMicros) {
   /** That of a new cluster. */
   public static final TimeRecord NONE = new TimeRecord(0, TimeSteps.NONE, false, 0, 0);
+
+  /** The cluster's time then. */
+  public long micros() {
+    return runningMicros + steps.shiftMicros();
+  }
 }

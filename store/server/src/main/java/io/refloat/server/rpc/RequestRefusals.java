@@ -64,7 +64,8 @@ final class RequestRefusals {
       case InvalidRequestException.NoSuchFamilyException _ ->
           invalid(message).toBuilder().setNoSuchFamily(true).build();
       case InvalidRequestException _ -> invalid(message);
-      case StorageException _, CorruptDataException _, SenderBehindException _ -> failed(message);
+      case SenderBehindException _ -> failed(message).toBuilder().setClockBehind(true).build();
+      case StorageException _, CorruptDataException _ -> failed(message);
       case MemoryMeter.LateException _ -> TOO_LATE;
       // Any one value fits, so this has several.
       case MemoryMeter.TooLargeException _ when scope.resultBytes() > Limits.MAX_VALUE_BYTES ->

@@ -46,7 +46,7 @@ final class RequestWire {
 
   private RequestWire() {}
 
-  static Change change(WriteRequest request, int index, long senderLagMicros) {
+  static Change change(WriteRequest request, int index) {
     var change = request.getChanges(index);
     requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
@@ -61,7 +61,7 @@ final class RequestWire {
         mutations(change),
         change.getKeepsFutureTimestamps(),
         FamilySet.fromToken(change.getFamilySet()),
-        senderLagMicros);
+        request.getWallMicros() == 0 ? 0 : request.getWallMicros() + change.getAuthorAheadMicros());
   }
 
   /**

@@ -82,14 +82,13 @@ public final class WriteHandler {
     return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
-  private Supplier<Outcome> begin(
-      WriteRequest request, int index, long senderLagMicros, ReadScope scope) {
+  private Supplier<Outcome> begin(WriteRequest request, int index, ReadScope scope) {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
     try {
 
-      Change change = RequestWire.change(request, index, senderLagMicros);
+      Change change = RequestWire.change(request, index);
       return switch (OwnershipCheck.find(
           shards, request.getChanges(index).getShardId(), change.row())) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
@@ -151,14 +150,9 @@ public final class WriteHandler {
 
   private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
     private final WriteRequest request;
-    private final long senderLagMicros;
 
     ChangeBatch(WriteRequest request) {
       this.request = request;
-      senderLagMicros =
-          request.getWallMicros() == 0
-              ? 0
-              : host.clock().expiry().micros() - request.getWallMicros();
     }
 
     @Override
@@ -186,7 +180,7 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, index, senderLagMicros, scope);
+      return WriteHandler.this.begin(request, index, scope);
     }
 
     @Override

@@ -31,7 +31,7 @@ class UnknownFieldsTest {
         """;
     assertRefusedWhereverItIs(
         TextFormat.parse(change, Change.class),
-        it -> RequestWire.change(WriteRequest.newBuilder().addChanges((Change) it).build(), 0, 0));
+        it -> RequestWire.change(WriteRequest.newBuilder().addChanges((Change) it).build(), 0));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.refloat.shard.edit;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.TombstoneCounts;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * the puts before it, and an increment becomes a put.
  */
 public final class EditBuilder {
-  /** Two clocks that are both within the promised 5 s of the true time may differ by this. */
-  public static final long MOST_SKEW_MICROS = 10_000_000;
-
   private final Change change;
   private final Schema schema;
   private final Expiry expiry;
@@ -164,9 +162,9 @@ public final class EditBuilder {
         case Mutation.Put put -> put(put);
         case Mutation.PutInPlace put -> putInPlace(put);
         case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
-            replace(version(column, timestamp, true, value));
+            replace(givenVersion(column, timestamp, true, value));
         case Mutation.PutRounded(Column column, byte[] value, long timestamp) ->
-            replace(version(column, schema.roundedDown(timestamp), false, value));
+            replace(givenVersion(column, schema.roundedDown(timestamp), false, value));
         case Mutation.Increment increment -> allCounters &= increment(increment);
         case Mutation.PutNewest(Column column, byte[] value) ->
             replace(version(column, timestampAbove(newest(column)), true, value));
@@ -197,13 +195,15 @@ public final class EditBuilder {
   }
 
   private void put(Mutation.Put put) {
-    long timestamp = put.timestampMicros().orElse(pickedTimestamp);
-    replace(version(put.column(), timestamp, put.timestampMicros().isEmpty(), put.value()));
+    replace(
+        put.timestampMicros().isEmpty()
+            ? version(put.column(), pickedTimestamp, true, put.value())
+            : givenVersion(put.column(), put.timestampMicros().getAsLong(), false, put.value()));
   }
 
   /** A version that is deleted and put back by one change stays one that a server stamped. */
   private void putInPlace(Mutation.PutInPlace put) {
-    NewCell exact = version(put.column(), put.timestampMicros(), false, put.value());
+    NewCell exact = givenVersion(put.column(), put.timestampMicros(), false, put.value());
     long highest = exact.timestamp() == put.firstOfMilli() ? put.lastOfMilli() : exact.timestamp();
     NewCell top = version(put.column(), schema.roundedDown(highest), true, put.value());
     for (NewCell old : replaceable.subSet(top, true, exact, true)) {
@@ -276,6 +276,13 @@ public final class EditBuilder {
         : newest;
   }
 
+  /** A version whose timestamp came with the change. */
+  private NewCell givenVersion(Column column, long timestamp, boolean isPicked, byte[] value) {
+    NewCell version = version(column, timestamp, isPicked, value);
+    requireAgreedAge(column, timestamp);
+    return version;
+  }
+
   private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {
     if (timestamp < 0) {
       throw new InvalidRequestException("a timestamp cannot be negative");
@@ -286,7 +293,6 @@ public final class EditBuilder {
               + timestamp);
     }
     FamilySpec family = schema.named(column.family());
-    requireAgreedAge(family, timestamp);
     return new NewCell(
         CellType.PUT,
         family.id(),
@@ -298,15 +304,16 @@ public final class EditBuilder {
   }
 
   /**
-   * Old data that is loaded may expire at once. A cell that its sender takes for young must not.
+   * A cell that its sender stamped must last for as long as the sender expects. Only one that is
+   * past its limit by the sender's clock too may be taken while that clock is behind.
    */
-  private void requireAgreedAge(FamilySpec family, long timestamp) {
-    long lag = change.senderLagMicros();
-    if (lag > MOST_SKEW_MICROS
-        && family.maxAgeMicros() > 0
-        && timestamp < expiry.now().oldestKept(family.maxAgeMicros())
-        && expiry.now().micros() - lag - timestamp < family.maxAgeMicros() / 2) {
-      throw new SenderBehindException(lag);
+  private void requireAgreedAge(Column column, long timestamp) {
+    long lag = expiry.now().micros() - change.senderMicros();
+    if (change.senderMicros() != 0 && lag > ClockLimits.MOST_SKEW_MICROS) {
+      long maxAge = schema.named(column.family()).maxAgeMicros();
+      if (maxAge > 0 && change.senderMicros() - timestamp < maxAge) {
+        throw new SenderBehindException(lag);
+      }
     }
   }
 

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsFutureTimestamps what must become a column's newest version replaces one that lies in
  *     the future, and is not added above it
  * @param pinned the families with which its sender's work began
- * @param senderLagMicros how far its sender's clock is behind the cluster's time, with the time on
- *     the way; 0 if unknown
+ * @param senderMicros the wall clock of whoever chose its timestamps, as it was sent; 0 if unknown
  */
 public record Change(
     ChangeId id,
@@ -20,7 +19,7 @@ public record Change(
     List<Mutation> mutations,
     boolean keepsFutureTimestamps,
     FamilySet pinned,
-    long senderLagMicros) {
+    long senderMicros) {
   public Change(ChangeId id, byte[] row, @Nullable Condition condition, List<Mutation> mutations) {
     this(id, row, condition, mutations, false, FamilySet.NONE, 0);
   }

@@ -1,7 +1,7 @@
 package io.refloat.shard.model;
 
 /**
- * A cell that its sender takes for young has expired by the cluster's time. Nothing was changed.
+ * A cell would expire sooner by the cluster's time than its sender expects. Nothing was changed.
  * The request may only have been held up, so it is worth sending again.
  */
 public final class SenderBehindException extends RuntimeException {
@@ -9,7 +9,7 @@ public final class SenderBehindException extends RuntimeException {
 
   public SenderBehindException(long lagMicros) {
     super(
-        "the cell would expire at once, because this client's clock is "
+        "the cell would expire early, because this client's clock is "
             + lagMicros / 1_000_000
             + " s behind the cluster's time; set whichever clocks are wrong");
   }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
@@ -22,6 +23,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -637,17 +639,70 @@ class RunningTimeTest {
         });
   }
 
+  /** The steps are longer and shorter than the limit. The puts come before, in and after each. */
+  @Test
+  void aCellThatAClientStampedIsRefusedOrLastsItsLimitThoughAllClocksAreAhead() {
+    for (Duration step : List.of(ofHours(2), ofMinutes(1))) {
+      run(
+          1,
+          ofMinutes(3),
+          cluster -> {
+            cluster.setClocks(step);
+            var taken = new ArrayDeque<Long>();
+            for (int turn = 0; turn < 30; turn++) {
+              long now = cluster.simulation.driver().wallMicros();
+              try {
+                cluster.putAged("r" + now, Duration.ZERO);
+                taken.add(now);
+              } catch (RefloatException e) {
+                assertThat(e).hasMessageContaining("s behind the cluster's time");
+                assertThat(turn).as("turns before the first refusal").isGreaterThan(2);
+              }
+              taken.removeIf(it -> cluster.simulation.driver().wallMicros() - it > 175_000_000);
+              assertThat(taken).allMatch(it -> cluster.has("r" + it));
+              cluster.sleep(ofSeconds(20));
+            }
+          });
+    }
+  }
+
+  @Test
+  void noLimitOnAgeIsGivenWhileAllClocksAreAheadOfTheOperators() {
+    run(
+        1,
+        Duration.ZERO,
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofMinutes(5));
+          cluster.putAged("r", Duration.ZERO);
+
+          assertThatThrownBy(() -> cluster.limitAge(ofMinutes(3)))
+              .hasMessageContaining("s behind the cluster's time");
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofSeconds(90));
+          cluster.limitAge(ofMinutes(3));
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  /** Its timestamp comes from a clock that no node or client has, such as a sensor's. */
   @Test
   @KnownBug(id = "C4", failsWith = "to be true but was false")
-  void aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit() {
+  void aCellWithATrueTimestampOutlastsClocksThatAreAllAheadWithItsClients() {
     run(
         1,
         ofMinutes(3),
         cluster -> {
+          SimulatedNode client = cluster.simulation.node("client");
+          client.jumpClock(ofHours(2));
           cluster.setClocks(ofHours(2));
-          cluster.sleep(ofMinutes(3));
-          cluster.putAged("r", Duration.ZERO);
-          cluster.sleep(ofMinutes(2));
+          cluster.sleep(ofMinutes(5));
+          long now = cluster.simulation.driver().wallMicros();
+          cluster
+              .machines
+              .clientOn(client)
+              .table("t")
+              .write(RowChange.of("r").put("f", copyFromUtf8("q"), now, copyFromUtf8("v")));
 
           assertThat(cluster.has("r")).isTrue();
         });

@@ -31,7 +31,7 @@ public final class DataRequestFuzz implements FuzzTarget {
   private void write(byte[] input) throws InvalidProtocolBufferException {
     var request = WriteRequest.parseFrom(input);
     for (int index = 0; index < request.getChangesCount(); index++) {
-      RequestWire.change(request, index, 0);
+      RequestWire.change(request, index);
     }
   }
 
