@@ -39,9 +39,9 @@ Three changes ended those. One machine's lead now always needs a second machine'
 - **A new coordinator inherits the anchors of file nodes from the servers,** which show them while no coordinator tells them the time. We had planned to log them. But a server whose clock could be believed has run on, and so has them, and nothing need be stored.
 - **A cold start on one machine's word goes no further than most wall clocks,** if those have reached the record. That covers file nodes that restarted too. Its price: if most wall clocks jump back just then, by less than the time since the record, timestamps follow them until they return.
 
-What is left is a cluster in which only one machine has a clock. It sees the same in four minutes at twice the rate as in eight at the true one. A client's clock would be one word against one, and clients are suspended far more often than servers run fast.
+That left a cluster in which only one machine has a clock. It sees the same in four minutes at twice the rate as in eight at the true one. We argued that a client's clock would be one word against one, and that clients are suspended far more often than servers run fast.
 
-The other machine need not be away for long, since the wait before a cold start is counted on the fast clock. These runs of `MixedFaultsRun` have two machines, with the file nodes on them, and are still wrong after the three changes.
+The other machine need not be away for long, since the wait before a cold start is counted on the fast clock. These runs of `MixedFaultsRun` have two machines, with the file nodes on them, and were still wrong after the three changes.
 With file nodes on other machines, none of them is 0.3 s early or ahead.
 
 | seed | the sound machine, while the fast one made a cold start | early | stamps ahead |
@@ -59,7 +59,40 @@ In each, storage took the coordinator's log while no other machine showed a cloc
 | Both | 9306 and 9309 are not early. 9329 is 59 s ahead, which we did not trace | Three cases of `RunningTimeWithFileNodesTest`, such as `theFirstMachineToComeBackLeavesNoTimestampsAheadAndTheOthersSetTheTimeRightAtOnce`. A sound machine that is alone opens no shard, or refuses tables with a limit on age, for over 60 s |
 | A, also where storage has no clocks | Not run | In `aFastClockThatNoOtherAnswersExpiresNothingEarly` the last machine takes no write in 60 s, before any clock is faulty |
 
-So a lone machine either believes its clock or stops serving. One doubt is left: in these simulations storage goes on taking logs after its file nodes have died, which the real file service cannot do.
+So we concluded that a lone machine either believes its clock or stops serving. One doubt is left: in these simulations storage goes on taking logs after its file nodes have died, which the real file service cannot do.
 There a lone machine has no log and makes no cold start, so these seeds and the price of A may both belong to HDFS alone. That was not tried with real processes.
 
-**Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes. `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` is expected to fail.
+**Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes.
+
+## Clients as a second clock
+
+[An independent reader](promise-check-version-6.md#the-arguments-that-no-cure-exists) refuted that conclusion. A suspended client shows one gap, where a fast server shows a steady gain. And nobody need know whose clock is wrong: ageing cells at the slower rate loses nothing.
+
+- A server or coordinator is *alone* if no other machine has had a say in its time for half a second. It says so in every reply, also to the held call for shard maps, which even an idle client makes.
+- Such a client then calls `ClientClocks.Compare` without a pause. The node holds each call for a heartbeat of its own clock, and keeps up to four clients. A cluster that is not alone pays nothing.
+- The client brings back the node's last reading with its own clock. That bounds their offset from both sides, so no delay looks like a gain (`ClockGain`). A gain of over 0.1 s at once counts only if it goes on within four comparisons.
+- A server takes the gain off its time of expiry and its marks at once. The coordinator then records a step that lowers every former line by the gain (`TimeSteps.afterGain`), so it reaches all servers and outlasts a restart. No stored form changed.
+
+| | before | after |
+|---|---|---|
+| seed 9306, early | 8.6 s | none |
+| seed 9309, early | 3.5 s | none |
+| the next 16 seeds with two machines (9310 to 9366), worst early | not run | 0.97 s |
+
+The price is lateness, as after any step. Cells live longer by the gain until their limit, or three minutes, has passed since: up to 138 s in those seeds, whose cells live for 15 s. A client whose clock is slow does the same to a sound machine that is alone, and the coordinator logs a warning. It can at worst stop cells from ageing.
+
+| option | why not |
+|---|---|
+| Compare the clocks that writes already carry | It misses readers and idle clients. And the first request after a silence cannot be judged, so it would have to be refused |
+| Compare only at the coordinator | A cluster of one machine serves without one |
+| Set the running time back | That is a cold start, four times a second |
+| Count a single gap too | Every suspension of a client would show expired cells for as long |
+
+## What is left
+
+1. **What the clock gains while nobody compares.** No process on another machine is connected, or it is a client of an earlier release, or the gain begins and ends within one comparison. The machine then sees what a sound one sees in a longer time, beside a client that was suspended. An idle client joins in within 3 s of the node's clock.
+   `LoneMachineTest.cellsLastThoughNoClientIsConnected` is expected to fail.
+2. **Timestamps are ahead** (18.2, 3.7 and 7.1 s in the three seeds). A fast machine with a sound client sees the same as a sound machine with a slow one, and here neither choice is harmless.
+   Several clients that agree are no majority: nothing shows that they have separate hosts, and whoever may read could pass for many and set every timestamp back.
+
+**Tests.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` was this bug's expected failure, and passes unchanged. `LoneMachineTest` has rates up to 60, a slow link, no coordinator, a power cut, many clients, and a client that is suspended.

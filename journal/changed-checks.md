@@ -246,3 +246,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The fault shim | Lost TCP's packets | Loses datagrams too | Needed, or probes would cross every cut |
 | Chaos's floods; `drill stuck-lock` | Dropped their table; timed a quiet drain | Purge it; run other operations during the drain | As strict; stricter |
 | `ArchitectureTest`, `MutualTlsTest`, `EveryPort` | | Name the new modules and methods | As strict |
+| `MonthsSimulation`, what is not counted | Left out `state.Incarnation`, which the last 256 recoveries hold. The class was renamed, so it was counted, and passed or failed by the schedule (68 rising to 80) | Leaves out `state.IncarnationId` | Not yet checked. It restores the check from before the rename |

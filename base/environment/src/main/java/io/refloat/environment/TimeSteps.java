@@ -66,6 +66,26 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
     return new TimeSteps(count + 1, shift, lines);
   }
 
+  /**
+   * After the running time was found to have gained on another clock. Timestamps go on as they
+   * were, and every cell that has been stamped becomes younger by the gain.
+   */
+  public TimeSteps afterGain(long gainMicros) {
+    var lines = new ArrayList<>(former);
+    lines.add(new Line(shiftMicros, Line.NOT_LEFT));
+    lines.replaceAll(
+        line ->
+            new Line(
+                line.shiftMicros() - gainMicros,
+                Math.min(line.leftMicros(), Line.NOT_LEFT - gainMicros) + gainMicros));
+    return new TimeSteps(count + 1, shiftMicros, lines);
+  }
+
+  /** That of the lowest line. Whatever lowers it makes every cell younger by at least as much. */
+  public long lowestShift() {
+    return former.isEmpty() ? shiftMicros : former.get(0).shiftMicros();
+  }
+
   /** After a start at which nobody remembered the time. */
   public TimeSteps afterColdStart() {
     return new TimeSteps((coldStarts() + 1) << Integer.SIZE, shiftMicros, former);

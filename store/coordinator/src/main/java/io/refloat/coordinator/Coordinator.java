@@ -32,6 +32,7 @@ import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
@@ -233,6 +234,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getWatchMapsMethod(), (to, ask) -> to.maps.watchMany(ask));
+    add(routes, ClientClocksGrpc.getCompareMethod(), (to, ask) -> to.time.compare(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));

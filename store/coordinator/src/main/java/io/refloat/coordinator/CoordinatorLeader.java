@@ -124,7 +124,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         new AdminService(
             term.engine(), term.storage(), loads, detector, balancer, checks, versions);
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
-    maps = new MapService(term.engine(), term.environment());
+    maps = new MapService(term.engine(), term.environment(), time::isAlone);
   }
 
   /** Carries on from the state, as if all that is unsettled in it had just changed. */

@@ -5,9 +5,11 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClientClockService;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.probes.SilenceReports;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
@@ -46,6 +48,10 @@ public final class StorageServer implements AutoCloseable {
     new DataService(this::desk, time, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
+    routes.add(
+        ClientClocksGrpc.getCompareMethod(),
+        new ClientClockService(process.clock().anchored(), environment, settings.timeouts())
+            ::compare);
     new FileCopier(process.storage(), environment).addTo(routes);
     NodeVersions.addTo(routes, process.network().version());
     process.silence().subscribe(process.storage()::hint);

@@ -27,6 +27,10 @@ public final class AnchoredClock {
   private final ClockLimits limits;
   private final TimeRule rule;
   private final LocalClock local;
+  private final ClockGain gain;
+
+  /** The last decision in which another machine had a say. */
+  private volatile long secondedAt;
 
   // Guarded by this.
   private final AnchorTable others;
@@ -39,6 +43,21 @@ public final class AnchoredClock {
     rule = new TimeRule(limits);
     local = new LocalClock(clocks, limits, steps);
     others = new AnchorTable(limits);
+    gain = new ClockGain(local, limits);
+    secondedAt = clocks.monotonic();
+  }
+
+  public long process() {
+    return clocks.process();
+  }
+
+  /** Whether no other machine of the cluster checks this clock, so that only clients can. */
+  public boolean isAlone() {
+    return clocks.monotonic() - secondedAt > limits.gap();
+  }
+
+  public ClockGain gain() {
+    return gain;
   }
 
   /** Call it at least every period, or the process will seem to have been paused. */
@@ -48,6 +67,7 @@ public final class AnchoredClock {
 
   /** The same, for one who is about to ask for other clocks. */
   public LocalClock.State asking() {
+    gain.look();
     return local.asking();
   }
 
@@ -133,12 +153,14 @@ public final class AnchoredClock {
   /** The steps must have been through the same cold starts. */
   public synchronized void step(TimeSteps steps) {
     local.adjust(steps, now().offset());
+    gain.look();
   }
 
   /** Anchors this clock afresh, and voids all other anchors. */
   public synchronized void restart(TimeSteps steps, Bounds offset) {
     local.restart(steps, offset);
     others.clear();
+    gain.look();
   }
 
   /**
@@ -187,6 +209,9 @@ public final class AnchoredClock {
           Math.abs(error) / 1_000_000);
     }
     for (ClockReading reading : readings) {
+      if (!reading.machine().equals(machine)) {
+        secondedAt = judged.monotonic();
+      }
       if (voiceOf(reading)
           .filter(it -> !it.time().isNear(decided, limits.agreement()))
           .isPresent()) {

@@ -29,6 +29,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/ListLosses", ADMIN),
           entry("refloat.inspection.Inspection/GetOverview", MONITOR),
           entry("refloat.inspection.Inspection/FindShards", READ_ONLY),
+          entry("refloat.clock.ClientClocks/Compare", READ_ONLY),
           entry("refloat.data.Data/Read", READ_ONLY),
           entry("refloat.data.Data/ReadStream", READ_ONLY),
           entry("refloat.data.Data/Scan", READ_ONLY),

@@ -39,13 +39,16 @@ final class Dispatcher {
   private final ServerBatchers links;
   private final Listener listener;
   private final ServerClockReadings clocks;
+  private final ClockComparisons comparisons;
 
   Dispatcher(
       Network network,
       Environment environment,
       CombiningLock turns,
       ServerBatchers links,
+      ClockComparisons comparisons,
       Listener listener) {
+    this.comparisons = comparisons;
     this.network = network;
     this.environment = environment;
     this.turns = turns;
@@ -81,6 +84,9 @@ final class Dispatcher {
     long heardNanos = environment.nanos();
     ServerBatcher.Call call = sent.call;
     if (reply != null) {
+      if (reply.progress().getIsAlone()) {
+        comparisons.beginWith(call.link().server);
+      }
       clocks.heardClusterTime(reply.timeMicros());
       reply.clock().ifPresent(reading -> clocks.heard(call.link().server, reading, heardNanos));
     }

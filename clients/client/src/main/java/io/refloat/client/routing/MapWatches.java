@@ -41,13 +41,15 @@ final class MapWatches {
 
   private final ActiveCoordinator coordinator;
   private final Environment environment;
+  private final ClockComparisons clocks;
 
   // Guarded by this, as are the sessions. Nothing is sent or completed while it is held.
   private @Nullable Session session;
   private int loneCalls;
   private long sessionsFromNanos;
 
-  MapWatches(ActiveCoordinator coordinator, Environment environment) {
+  MapWatches(ActiveCoordinator coordinator, Environment environment, ClockComparisons clocks) {
+    this.clocks = clocks;
     this.coordinator = coordinator;
     this.environment = environment;
     sessionsFromNanos = environment.nanos();
@@ -89,11 +91,18 @@ final class MapWatches {
                 loneCalls--;
               }
               if (failure == null) {
+                showClockIf(reply.getIsAlone());
                 watch.reply().complete(reply);
               } else {
                 watch.reply().completeExceptionally(failure);
               }
             });
+  }
+
+  private void showClockIf(boolean coordinatorIsAlone) {
+    if (coordinatorIsAlone) {
+      clocks.beginWithCoordinator();
+    }
   }
 
   private final class Session {
@@ -159,6 +168,7 @@ final class MapWatches {
     }
 
     private void heard(WatchMapsReply reply) {
+      showClockIf(reply.getIsAlone());
       synchronized (MapWatches.this) {
         delivering++;
       }

@@ -44,6 +44,10 @@ final class OutstandingRequests {
     this.stampOffset = Math.max(environment.wallMicros() / 1_000, 1) - millis(environment.nanos());
   }
 
+  long clientId() {
+    return clientId;
+  }
+
   void add(Request request, long nowNanos) {
     request.number = nextNumber++;
     request.admittedNanos = nowNanos;

@@ -42,6 +42,7 @@ public final class Router implements AutoCloseable {
 
   private final ActiveCoordinator coordinator;
   private final MapWatches watches;
+  private final ClockComparisons clocks;
   private final Dispatcher dispatcher;
   private final Environment environment;
   private final Duration timeout;
@@ -67,13 +68,15 @@ public final class Router implements AutoCloseable {
       Duration timeout,
       long maxOutstandingBytes) {
     this.coordinator = coordinator;
-    this.watches = new MapWatches(coordinator, environment);
-    this.dispatcher = new Dispatcher(network, environment, turns, links, new CallListener());
+    this.outstanding = new OutstandingRequests(environment);
+    this.clocks = new ClockComparisons(coordinator, network, environment, outstanding.clientId());
+    this.watches = new MapWatches(coordinator, environment, clocks);
+    this.dispatcher =
+        new Dispatcher(network, environment, turns, links, clocks, new CallListener());
     this.environment = environment;
     this.timeout = timeout;
     this.windowNanos = timeout.toNanos() / OverloadDetector.WINDOWS_PER_TIMEOUT;
     this.maxOutstandingBytes = maxOutstandingBytes;
-    this.outstanding = new OutstandingRequests(environment);
   }
 
   public RowTransport transport() {
@@ -85,6 +88,7 @@ public final class Router implements AutoCloseable {
     turns.take(
         () -> {
           closed = true;
+          clocks.close();
           for (Request each = outstanding.oldest(); each != null; each = outstanding.oldest()) {
             giveUp(each, Reason.CLOSED, "the client was closed");
           }

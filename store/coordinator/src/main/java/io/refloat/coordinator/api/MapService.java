@@ -13,6 +13,7 @@ import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsReply;
 import io.refloat.protocol.admin.WatchMapsRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Clients follow the shard map. Each hears of a change soon after it is durable, and is sent little
@@ -25,7 +26,14 @@ public final class MapService {
   private final ShardMapPublisher publisher;
   private final WatchSessions sessions;
 
-  public MapService(Engine<ClusterState, ClusterChange, Effect> engine, Environment environment) {
+  /** Even an idle client makes these calls, so their replies say when its clock is needed. */
+  private final BooleanSupplier isAlone;
+
+  public MapService(
+      Engine<ClusterState, ClusterChange, Effect> engine,
+      Environment environment,
+      BooleanSupplier isAlone) {
+    this.isAlone = isAlone;
     publisher = new ShardMapPublisher(engine, environment);
     sessions =
         new WatchSessions(
@@ -43,12 +51,15 @@ public final class MapService {
         .thenApply(
             reply -> {
               publisher.sent(reply.getAnswersMap().values());
-              return reply;
+              return isAlone.getAsBoolean() ? reply.toBuilder().setIsAlone(true).build() : reply;
             });
   }
 
   public CompletableFuture<WatchMapReply> watch(WatchMapRequest request) {
     OperationParser.name("table", request.getTable());
-    return publisher.answer(request, AdminService.waitOf(request.getWaitMillis()));
+    return publisher
+        .answer(request, AdminService.waitOf(request.getWaitMillis()))
+        .thenApply(
+            reply -> isAlone.getAsBoolean() ? reply.toBuilder().setIsAlone(true).build() : reply);
   }
 }

@@ -56,6 +56,9 @@ final class ClusterClock {
   private long decidedAt;
   private long decidedMicros;
 
+  /** The report of the greatest gain, among those that go with the present steps. */
+  private ClockReport gained = ClockReport.getDefaultInstance();
+
   /** Takes up what earlier coordinators recorded. */
   ClusterClock(
       ProcessClocks clocks, String machine, Timeouts timeouts, TimeRecord record, boolean trust) {
@@ -134,6 +137,10 @@ final class ClusterClock {
         vote.carried().note(reading, reading.wallOffset().least());
       }
     }
+    // A clock that is ahead gives up its gain when it is set back.
+    if (lead <= limits.agreement() && gainIn(report) > gainIn(gained)) {
+      gained = report;
+    }
     boolean agrees = Math.abs(lead) <= limits.agreement();
     if (!agrees && report.getMadeAfter().getProcess() == clocks.process()) {
       // Enough for a rough anchor, in case no question reaches that server.
@@ -141,6 +148,10 @@ final class ClusterClock {
       anchored.note(TimeWire.decode(node, report, new Bounds(after, now.monotonic())));
     }
     return agrees;
+  }
+
+  private long gainIn(ClockReport report) {
+    return report.getSteps() == vote.steps().count() ? report.getGainMicros() : 0;
   }
 
   /** Takes up the anchors that an earlier coordinator gave out: the freshest for each clock. */
@@ -196,6 +207,11 @@ final class ClusterClock {
     if (round.asked().evenSince() == now.evenSince()) {
       long ahead = vote.steer(now, round.tally(), stakes);
       anchored.slew(Math.clamp(ahead, -mostSlew, mostSlew));
+    }
+    anchored.step(vote.steps());
+    long gain = Math.max(anchored.gain().unrecorded(), gainIn(gained));
+    if (gain > limits.gap()) {
+      vote.makeUpFor(gain, now, stakes);
     }
     boolean isDue =
         !vote.steps().equals(latest.steps())

@@ -25,8 +25,11 @@ import io.refloat.environment.clock.Peers;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClientClockService;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.clock.CompareRequest;
+import io.refloat.protocol.clock.NodeReading;
 import io.refloat.protocol.control.ClockAnchor;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
@@ -141,6 +144,19 @@ public final class Timekeeping {
   /** This process's clocks. For any thread. */
   public ClockReport report() {
     return begun == null ? host.report() : clock().report();
+  }
+
+  /** Whether clients should show their clocks, since no other machine does. For any thread. */
+  public boolean isAlone() {
+    return begun != null && clock().anchored().isAlone();
+  }
+
+  /** For any thread. */
+  public CompletableFuture<NodeReading> compare(CompareRequest request) {
+    return begun == null
+        ? CompletableFuture.completedFuture(NodeReading.getDefaultInstance())
+        : new ClientClockService(clock().anchored(), term.environment(), term.timeouts())
+            .compare(request);
   }
 
   /** Whether a server that has joined must be told the time before it is given shards. */

@@ -28,6 +28,7 @@ final class WallClockVote {
 
   // These are running times.
   private long steeredMicros;
+  private long gainedMicros;
   private long outvotedSinceMicros;
 
   /** Deleting cannot be undone, so it goes by a time that most agreed on, and still did later. */
@@ -62,6 +63,17 @@ final class WallClockVote {
   /** No server follows a former line any more. */
   void completeSteps(long runningMicros) {
     steps = steps.completedAt(runningMicros);
+  }
+
+  /** Takes what the running time has gained on clients' clocks off the age of every cell. */
+  void makeUpFor(long gainMicros, LocalClock.State now, Stakes stakes) {
+    steps = steps.afterGain(gainMicros).shortenedAt(now.running(), stakes.ages());
+    if (now.running() - gainedMicros > limits.settling()) {
+      log.warn(
+          "This machine's clock runs faster than a client's, and no other machine can say which is"
+              + " right. Cells age at the slower rate");
+    }
+    gainedMicros = now.running();
   }
 
   /** The cluster's time less this process's monotonic clock. */

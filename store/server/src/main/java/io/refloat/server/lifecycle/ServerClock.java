@@ -71,10 +71,11 @@ public final class ServerClock {
     return instant(now, Math.max(now.running(), confirmedIn(now)));
   }
 
-  /** The latest time that another machine has confirmed. */
+  /** The latest time that another machine has confirmed, and no client disputes. */
   public ClusterInstant confirmed() {
+    long gain = anchored.gain().unrecorded();
     LocalClock.State now = anchored.now();
-    return instant(now, confirmedIn(now));
+    return instant(now, confirmedIn(now) - gain);
   }
 
   /**
@@ -82,10 +83,11 @@ public final class ServerClock {
    * and still agree, and stands still if it cannot be recorded.
    */
   public ClusterInstant expiry() {
+    long gain = anchored.gain().unrecorded();
     LocalClock.State now = anchored.now();
     long last = confirmedIn(now);
     long leeway = confirmed.coldStarts() == now.steps().coldStarts() ? limits.agreement() : 0;
-    return instant(now, recorded.hold(Math.clamp(now.running(), last, last + leeway)));
+    return instant(now, recorded.hold(Math.clamp(now.running(), last, last + leeway) - gain));
   }
 
   /** Whether {@link #expiry} is near what this clock shows, gaps included. */
@@ -136,12 +138,14 @@ public final class ServerClock {
     recorded.setStuck(fail);
   }
 
-  public ClockReport report() {
+  /** Under the lock, so that the gain goes with the steps. */
+  public synchronized ClockReport report() {
     Clocks after = coordinatorsClocks;
     ClockReading own = anchored.ownReading();
     return TimeWire.encode(own).toBuilder()
         .addAllAnchors(anchorsForANewCoordinator(own))
         .setMadeAfter(after)
+        .setGainMicros(anchored.gain().unrecorded())
         .setWallIsBorneOut(isWallBorneOut())
         .build();
   }
@@ -185,7 +189,7 @@ public final class ServerClock {
     return true;
   }
 
-  AnchoredClock anchored() {
+  public AnchoredClock anchored() {
     return anchored;
   }
 
@@ -251,7 +255,7 @@ public final class ServerClock {
 
   /** Whether expiry is so far behind that a cell would show for longer than is promised. */
   boolean isExpiryOverdue() {
-    long running = anchored.now().running();
+    long running = anchored.now().running() - anchored.gain().unrecorded();
     return running - recorded.hold(running) > 2 * limits.skew();
   }
 

@@ -64,6 +64,11 @@ public final class TimeChecks {
     sweptAt = clock.anchored().now().monotonic();
   }
 
+  /** Whether clients should show their clocks, since no other machine does. */
+  public boolean isAlone() {
+    return clock.anchored().isAlone();
+  }
+
   public Check ofRead(boolean limitsAge) {
     if (!limitsAge) {
       return beforeRead(NO);

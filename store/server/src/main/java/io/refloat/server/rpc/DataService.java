@@ -177,6 +177,7 @@ public final class DataService {
 
   private Progress.Builder loadOf(long table) {
     return Progress.newBuilder()
+        .setIsAlone(time.isAlone())
         .setCreditBytes(scheduler.credit(table))
         .setShortOfProcessors(scheduler.isShortOfProcessors(table));
   }

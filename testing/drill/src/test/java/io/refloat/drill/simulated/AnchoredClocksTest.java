@@ -130,7 +130,6 @@ class AnchoredClocksTest {
   }
 
   @Test
-  @KnownBug(id = "C48", failsWith = "[after four minutes of five]")
   void aFastClockThatNoOtherAnswersExpiresNothingEarly() {
     expiresNothingEarlyOnTheLastMachine(Storage.WITHOUT_CLOCKS);
   }

@@ -57,7 +57,8 @@ public final class MonthsSimulation implements Drill {
    * chart of shards offline, which reach their limits only after more days than most runs have.
    */
   private static final Pattern NOT_COUNTED =
-      Pattern.compile("\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point)");
+      Pattern.compile(
+          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a

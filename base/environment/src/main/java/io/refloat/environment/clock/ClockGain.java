@@ -1,0 +1,130 @@
+package io.refloat.environment.clock;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * How much the running time has gained on the clocks of clients while no other machine checked it.
+ * Nothing says whose rate is wrong, so cells age at the slower one: the gain is taken off their
+ * ages, at first by the server that found it, and then by {@linkplain
+ * io.refloat.environment.TimeSteps#afterGain a step}. Safe to use from any thread.
+ *
+ * <p>A client brings back each reading that it is given, with its own clock. That bounds the offset
+ * between the two, so no delay can pass for a gain.
+ */
+public final class ClockGain {
+  /** One sound clock is enough. The others stand in when it leaves. */
+  private static final int MOST_CLIENTS = 4;
+
+  /** A gain that does not go on within so many comparisons was a suspension of the client. */
+  private static final int COMPARISONS_AFTER_A_GAP = 4;
+
+  /** Sound clocks differ by up to a millisecond a second: NTP slews each by half of that. */
+  private static final long DRIFT_DIVISOR = 1_000;
+
+  private final LocalClock local;
+  private final ClockLimits limits;
+  private volatile long unrecorded;
+
+  // Guarded by this.
+  private final Map<Long, Client> clients = new HashMap<>();
+  private LocalClock.State looked;
+
+  /** The running time, less its corrections and cold starts. Readings are of this. */
+  private long elapsed;
+
+  /** All that has been taken off ages, whoever found it. */
+  private long counted;
+
+  ClockGain(LocalClock local, ClockLimits limits) {
+    this.local = local;
+    this.limits = limits;
+    looked = local.now();
+  }
+
+  /** The gain that no step has made up for. Read it before the steps that it is to go with. */
+  public long unrecorded() {
+    return unrecorded;
+  }
+
+  /** A reading for a client to bring back. */
+  public synchronized long read() {
+    look();
+    return elapsed;
+  }
+
+  /**
+   * Takes in a client's monotonic clock, which was read after it had been given {@code reading}.
+   *
+   * @return false if enough other clients are being compared with
+   */
+  public synchronized boolean compare(long id, long clientMicros, OptionalLong reading) {
+    look();
+    Client client = clients.get(id);
+    if (client == null) {
+      if (clients.size() >= MOST_CLIENTS
+          && !clients.values().removeIf(it -> elapsed - it.heardAt > limits.skew())) {
+        return false;
+      }
+      client = new Client(clientMicros);
+      clients.put(id, client);
+    }
+    client.compare(clientMicros, Math.min(reading.orElse(0), elapsed));
+    return true;
+  }
+
+  /** Call it every period, and whenever the steps have changed. */
+  synchronized void look() {
+    LocalClock.State now = local.now();
+    long ran = looked.isAnchored() ? now.running() - looked.running() : 0;
+    elapsed += new Bounds(0, now.monotonic() - looked.monotonic()).nearestTo(ran);
+    // Either of these has made every cell younger.
+    long madeUp =
+        Math.max(-ran, 0) + Math.max(looked.steps().lowestShift() - now.steps().lowestShift(), 0);
+    counted += Math.max(madeUp - unrecorded, 0);
+    unrecorded = Math.max(unrecorded - madeUp, 0);
+    looked = now;
+  }
+
+  private final class Client {
+    long heardAt = elapsed;
+    long shown;
+
+    /** The most by which the time that ages cells may lead this clock. */
+    long allowedLead;
+
+    /** The most that {@link #elapsed} led by just after a gap, while comparisons are left. */
+    long leadAfterGap;
+
+    int comparisonsLeft;
+
+    Client(long micros) {
+      shown = micros;
+      allowedLead = elapsed - counted - micros;
+    }
+
+    void compare(long micros, long reading) {
+      long drift = (elapsed - heardAt) / DRIFT_DIVISOR;
+      heardAt = elapsed;
+      // So a false clock can at worst stop cells from ageing.
+      shown = Math.max(shown, micros);
+      var lead = new Bounds(reading, elapsed).plus(-shown);
+      allowedLead = Math.min(allowedLead + drift, lead.most() - counted);
+      leadAfterGap += drift;
+      long gain = Math.max(lead.least() - counted - allowedLead, 0);
+      boolean goesOn = comparisonsLeft > 0 && lead.least() > leadAfterGap;
+      boolean isGap = !goesOn && gain > limits.agreement();
+      if (!isGap) {
+        counted += gain;
+        unrecorded = unrecorded() + gain;
+      }
+      if (goesOn || (isGap && comparisonsLeft == 0)) {
+        leadAfterGap = lead.most();
+        comparisonsLeft = COMPARISONS_AFTER_A_GAP;
+      } else if (comparisonsLeft > 0 && --comparisonsLeft == 0 && isGap) {
+        allowedLead = lead.most() - counted;
+      }
+    }
+  }
+}

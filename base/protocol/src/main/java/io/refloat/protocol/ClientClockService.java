@@ -1,0 +1,42 @@
+package io.refloat.protocol;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.AnchoredClock;
+import io.refloat.protocol.clock.CompareRequest;
+import io.refloat.protocol.clock.NodeReading;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Compares a server's or coordinator's clock with those of clients, while it is alone. */
+public record ClientClockService(AnchoredClock clock, Environment environment, Timeouts timeouts) {
+  /** Holds the call by this clock, so that a fast one is compared the more often. */
+  public CompletableFuture<NodeReading> compare(CompareRequest request) {
+    if (!clock.isAlone()) {
+      return CompletableFuture.completedFuture(NodeReading.getDefaultInstance());
+    }
+    NodeReading last = request.getLast();
+    OptionalLong reading =
+        last.getProcess() == clock.process()
+            ? OptionalLong.of(last.getMicros())
+            : OptionalLong.empty();
+    boolean isElsewhere =
+        request.getMachine() == 0 || request.getMachine() != environment.machine();
+    var reply = new CompletableFuture<NodeReading>();
+    if (isElsewhere
+        && clock.gain().compare(request.getClient(), request.getMonotonicMicros(), reading)) {
+      environment.after(timeouts.heartbeat(), () -> reply.complete(read()));
+    } else {
+      environment.after(
+          timeouts.clockSkew(), () -> reply.complete(NodeReading.getDefaultInstance()));
+    }
+    return reply;
+  }
+
+  private NodeReading read() {
+    return NodeReading.newBuilder()
+        .setProcess(clock.process())
+        .setMicros(clock.gain().read())
+        .build();
+  }
+}

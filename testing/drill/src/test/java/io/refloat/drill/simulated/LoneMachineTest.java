@@ -1,0 +1,147 @@
+package io.refloat.drill.simulated;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.RowChange;
+import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.drill.simulated.Machines.Storage;
+import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.drill.simulated.RunningTimeTest.Script;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only its clients can tell the last machine of a cluster that its clock runs fast. */
+class LoneMachineTest {
+  private static final Duration AGE = ofSeconds(30);
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 200", "10, 0", "60, 0"})
+  void cellsAgeAtTheRateOfAnIdleClient(int rate, int delayMillis) {
+    run(
+        cluster -> {
+          cluster.simulation.links().delay(only(cluster).toString(), ofMillis(delayMillis));
+          runAt(cluster, rate);
+          cluster.sleep(AGE.minusSeconds(2));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void theyStillExpire() {
+    run(
+        cluster -> {
+          runAt(cluster, 2);
+          cluster.sleep(AGE.plusSeconds(2));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theGainOutlastsAPowerCut(boolean hasCoordinator) {
+    run(
+        cluster -> {
+          if (!hasCoordinator) {
+            only(cluster).killCoordinator();
+          }
+          runAt(cluster, 3);
+          cluster.sleep(ofSeconds(15));
+          assertThat(cluster.has("r")).as("before").isTrue();
+          cluster.restartAfter(Duration.ZERO);
+
+          assertThat(cluster.has("r")).as("after").isTrue();
+        });
+  }
+
+  @Test
+  void aGainThatSeveralClientsAndServersFindCountsOnce() {
+    run(
+        cluster -> {
+          only(cluster).startSecondServer();
+          for (int i = 0; i < 6; i++) {
+            cluster.machines.clientOn(cluster.simulation.node("client-" + i)).table("t").get("r");
+          }
+          runAt(cluster, 3);
+          cluster.sleep(ofSeconds(10));
+          runAt(cluster, 1);
+          cluster.sleep(AGE.minusSeconds(12));
+          assertThat(cluster.has("r")).isTrue();
+          cluster.sleep(ofSeconds(4));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void aClientThatIsSuspendedOrDelayedPutsOffNoExpiry() {
+    run(
+        cluster -> {
+          SimulatedNode client = cluster.simulation.node("client");
+          cluster.machines.clientOn(client).table("t").write(RowChange.of("s").put("f", "q", "v"));
+          for (int i = 0; i < 4; i++) {
+            cluster.sleep(ofSeconds(3));
+            client.suspend();
+            cluster.sleep(ofSeconds(5));
+            client.resume();
+            cluster.simulation.links().delay("client", ofMillis(i % 2 * 100L));
+          }
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  /** The sound machine of two is cut off, or without power, as the fast one makes a cold start. */
+  @ParameterizedTest
+  @ValueSource(longs = {9306, 9309})
+  void overlappingFaultsExpireNothingEarly(long seed) {
+    var worst = MixedFaultsRun.of(seed, MixedFaultsRun.World.RATES, Storage.ON_THE_SAME_MACHINES);
+
+    assertThat(worst.cellsBack()).isZero();
+    assertThat(worst.early()).isLessThanOrEqualTo(2_000);
+  }
+
+  /** The machine sees the same as a sound one does in twice the time. */
+  @Test
+  @KnownBug(id = "C48", failsWith = "[for a new client]")
+  void cellsLastThoughNoClientIsConnected() {
+    run(
+        cluster -> {
+          cluster.machines.client.close();
+          runAt(cluster, 2);
+          cluster.sleep(AGE.minusSeconds(10));
+          runAt(cluster, 1);
+
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+          assertThat(table.get("r")).as("for a new client").isPresent();
+        });
+  }
+
+  private static Machine only(Cluster cluster) {
+    return cluster.machines.all.getFirst();
+  }
+
+  private static void runAt(Cluster cluster, int rate) {
+    only(cluster).processes().forEach(it -> it.runAt(rate));
+  }
+
+  /** Begins just after the row {@code r} was put. */
+  private static void run(Script script) {
+    Simulation.run(
+        1,
+        it -> {
+          var cluster = new Cluster(it, new Machines(it, 1, Storage.ON_THE_SAME_MACHINES), AGE);
+          cluster.put("r");
+          script.run(cluster);
+        });
+  }
+}
