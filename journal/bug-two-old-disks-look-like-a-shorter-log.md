@@ -75,7 +75,7 @@ Every write would wait for those further machines, and a third old disk would br
 
 One machine that is put back to a snapshot with its memory is the same case when *both* other nodes are silent: it is just as it was before the write, and a fence must end with two nodes down.
 
-Recording more often shortens the time, but does not end it. While the catalog cannot commit, the time is longer. To stop writes then would turn every outage of the catalog into one of all shards.
+Recording more often shortens the time, but does not end it. While the catalog cannot commit, [other disks keep the record](#keepers-while-the-catalog-is-down).
 
 `OldDisksTest.twoThatLackOnlyWhatIsNotYetOnRecordPassForAShorterLog` is the second history. `UnusedSparesTest` has power cuts like the first.
 
@@ -125,3 +125,29 @@ The entries are not put back: the shards have since taken other writes, and answ
 
 `OldDisksTest` has ten writes, one last write, writes straight before the power cut, and a write in flight that must not be reported. The second failed without the file, and the third without the headers.
 What no node had been told before its power went, or for under half a second in the case of the last frame, looks like a write in flight and is not reported.
+
+## Keepers, while the catalog is down
+
+[A second reader](promise-check-version-6.md#the-arguments-that-no-cure-exists) showed two more gaps in the argument. An outage of the catalog can last for minutes, and other disks are up meanwhile. And a standby that survives has read entries that no disk in reach still has.
+
+| option | verdict |
+|---|---|
+| Stop writes while the catalog is down | Not built. Every outage of the catalog would be one of all shards |
+| File nodes keep all lengths always, in place of the catalog | Not built. A length cannot ride on another file's sync, so each keeper would sync as often as a member does now. And every fence would have to wait for keepers, where now the command that marks the log brings the lengths |
+| The writer sends lengths to keepers | Not built. It does not know whether the catalog hears its copies' nodes |
+| **Each copy's node sends them, only while the catalog is late** | Chosen. A sound cluster sends and syncs nothing more |
+
+The leader gives each node a list: the next twelve nodes of a ring in which zones and racks take turns, and then the catalog's members (`KeeperRing`). A member needs no quorum to keep a length, so three file nodes with one member left are covered too.
+The catalog is *late* once a heartbeat has gone unanswered for 75 ms, or the leader says that its last command has taken that long. The node then sends its lengths every 75 ms, down the list until four have saved them (`LengthSpreader`).
+A keeper treats them as its own: it saves them, and reports them until they are recorded.
+
+A fence can come before those reports, or the catalog may not hear a keeper. So a seal asks every node and member (`LengthRecall`) unless two witnesses have spoken, the catalog hears them, and its leader has been recording steadily for two seconds.
+A keeper forgets a length once it is recorded, which may fall between the fence's mark and its question. So the catalog also passes over a seal that is shorter than its record.
+
+A follower reports each length that has stopped growing (`FollowedLengths`), and its own fences go by what it has seen. We first thought of passing the standby's position to its fence. That is too little, since repair or another coordinator may seal first.
+
+`UnrecordedLengthsTest` has these cases. At version 6, which turns all of this off, each of the eleven sealed five entries of six.
+
+What is left is the argument above, with "catalog" replaced by "every disk that was told". In the first quarter of a second none has been. Later it takes the three copies, the catalog's quorum at the time of the write, and every keeper besides.
+Whatever number of keepers is chosen, a fault that takes them all leaves the machines in reach as a plain power cut would. A node also gives up if its twelve file nodes and all members are down together, though a larger cluster may have others.
+A keeper that answers later than the fence waits (1 s after a power cut, 100 ms if the catalog does not hear it, 25 ms beside a witness) counts as away.

@@ -226,6 +226,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule |
 | `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. The model's excuse needs the new fault, so it covers no old state. It is a little wide, since one sealer's excuse covers its rival |
 | `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | As strict at version 6. **Weaker for version 5,** which a cluster runs until it is finalized: neither now runs at it, or activates amid faults |
+| The same, again | Only the newest | Every `RepairScenario` is played at version 5 and at the newest, but for `UnrecordedLengthsTest` and five that test what version 6 added. `FileServiceRunTest` keeps its seeds, and adds three at version 5 and three that activate each version amid a fault. The drill does either for a sixth of its seeds | Not yet reviewed |
+| `OldDisksTest`, where a loss without a catalog is reported | The members were back at the instant of the power cut | They are back a second later. A length that was still on its way reached one, so that the fence refused and there was no loss to report | Not yet reviewed |
 | `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | As strict, and the new field is bounded |
 | `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure, which nobody else has reviewed |
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](garbage.md) |

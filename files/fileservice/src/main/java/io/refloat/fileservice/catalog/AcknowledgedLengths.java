@@ -1,14 +1,24 @@
 package io.refloat.fileservice.catalog;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.CatalogWire;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.catalog.state.VersionCounter;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.LengthList;
+import io.refloat.protocol.files.LengthsGrpc;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeHeartbeatReply;
+import io.refloat.protocol.files.RecallRequest;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.RecordAcknowledged;
 import java.time.Duration;
@@ -18,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 
 /**
  * Records how much of each open segment has been acknowledged, so that copies which all went back
@@ -42,9 +54,25 @@ final class AcknowledgedLengths {
 
   private final Environment environment;
   private final Signal news;
+  private final Network network;
+  private final Timeouts timeouts;
+
+  /** What each member keeps and need not, which it is told when it is next asked. */
+  private final Map<Address, List<HeldCopy>> settledAt = new ConcurrentHashMap<>();
+
+  private volatile KeeperRing keepers;
+  private volatile boolean late;
+  private volatile long tickedNanos;
+  private volatile long interruptedNanos;
   private volatile boolean closed;
 
-  AcknowledgedLengths(CatalogLeadership leadership, Environment environment) {
+  AcknowledgedLengths(
+      CatalogLeadership leadership, Timeouts timeouts, Network network, Environment environment) {
+    this.timeouts = timeouts;
+    this.network = network;
+    this.keepers = KeeperRing.of(leadership.state().nodes());
+    this.tickedNanos = environment.nanos();
+    this.interruptedNanos = tickedNanos;
     this.leadership = leadership;
     this.environment = environment;
     this.news = new Signal(environment);
@@ -54,9 +82,60 @@ final class AcknowledgedLengths {
   /**
    * The least time between two reports of a node, and between two commands. Neither waits longer.
    */
-  Duration gap() {
+  private Duration gap() {
     long millis = leadership.state().nodes().all().size() * 1_000L / REPORTS_A_SECOND;
     return Duration.ofMillis(Math.clamp(millis, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS));
+  }
+
+  /** Takes a heartbeat's lengths, and fills in what its reply says of them. */
+  void answer(NodeHeartbeat heartbeat, NodeHeartbeatReply.Builder reply) {
+    String node = heartbeat.getNode().getName();
+    reply
+        .setReportGapMillis((int) gap().toMillis())
+        .setRecordingLate(late)
+        .addAllRecorded(heard(node, heartbeat.getAcknowledgedList()));
+    List<String> offered = keepers.keepersOf(node, leadership.roster().everyone());
+    if (hasKeepers() && offered.hashCode() != heartbeat.getKnownKeepers()) {
+      reply.addAllKeepers(offered).setKeepersHash(offered.hashCode());
+    }
+  }
+
+  /** Whether recording has lately been held up, so that keepers may not have reported all yet. */
+  boolean mayLag() {
+    return hasPaused() || environment.since(interruptedNanos).compareTo(timeouts.silence()) < 0;
+  }
+
+  /** Called at each of the leader's ticks. */
+  void tick() {
+    if (hasPaused()) {
+      interruptedNanos = environment.nanos();
+    }
+    tickedNanos = environment.nanos();
+    if (keepers.version() != leadership.state().nodes().version()) {
+      keepers = KeeperRing.of(leadership.state().nodes());
+    }
+  }
+
+  /** Members send no heartbeats, so they are asked for what they keep. Never blocks. */
+  void recallFromMembers() {
+    if (!hasKeepers()) {
+      return;
+    }
+    for (Address member : leadership.roster().everyone()) {
+      var request =
+          RecallRequest.newBuilder().addAllRecorded(settledAt.getOrDefault(member, List.of()));
+      network
+          .call(member, LengthsGrpc.getRecallMethod(), request.build(), timeouts.late())
+          .thenAccept(kept -> settledAt.put(member, heard(kept)));
+    }
+  }
+
+  private boolean hasKeepers() {
+    return !ClusterVersion.V7.isAfter(VersionCounter.versionIn(leadership.state()));
+  }
+
+  private boolean hasPaused() {
+    return environment.since(tickedNanos).compareTo(NodeLiveness.TICK.multipliedBy(2)) > 0;
   }
 
   void close() {
@@ -91,6 +170,11 @@ final class AcknowledgedLengths {
     return settled;
   }
 
+  /** The same, from one who holds no copies. */
+  List<HeldCopy> heard(LengthList reports) {
+    return heard("", reports.getSegmentsList());
+  }
+
   private void recordUntilClosed() {
     try {
       while (!closed) {
@@ -98,14 +182,28 @@ final class AcknowledgedLengths {
         if (batch.getSegmentsCount() == 0) {
           news.await();
         } else {
-          CompletableFuture<?> logged =
-              leadership.submit(Command.newBuilder().setRecordAcknowledged(batch));
-          environment.sleep(gap());
-          logged.handle((_, _) -> true).join();
+          record(batch);
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void record(RecordAcknowledged batch) throws InterruptedException {
+    long start = environment.nanos();
+    CompletableFuture<?> logged =
+        leadership
+            .submit(Command.newBuilder().setRecordAcknowledged(batch))
+            .whenComplete((_, _) -> noteCommitSince(start));
+    environment.sleep(gap());
+    late = logged.state() != Future.State.SUCCESS;
+    late = logged.handle((_, failure) -> failure != null).join();
+  }
+
+  private void noteCommitSince(long startNanos) {
+    if (environment.since(startNanos).compareTo(NodeLiveness.TICK) > 0) {
+      interruptedNanos = environment.nanos();
     }
   }
 

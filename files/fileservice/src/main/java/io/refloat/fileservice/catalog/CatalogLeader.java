@@ -17,6 +17,10 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.EndLogsReply;
+import io.refloat.protocol.files.EndLogsRequest;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.LengthList;
 import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.LocateReply;
 import io.refloat.protocol.files.LocateRequest;
@@ -82,7 +86,8 @@ final class CatalogLeader implements AutoCloseable {
                 .exceptionally(_ -> "");
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
-    this.acknowledged = new AcknowledgedLengths(leadership, environment);
+    this.acknowledged =
+        new AcknowledgedLengths(leadership, settings.timeouts(), network, environment);
     this.repair =
         new Repair(
             leadership,
@@ -134,11 +139,27 @@ final class CatalogLeader implements AutoCloseable {
     }
     environment.await(liveness.heard(node), patience);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
-    return NodeHeartbeatReply.newBuilder()
-        .setRepair(leadership.state().repairPolicy().toProto())
-        .setReportGapMillis((int) acknowledged.gap().toMillis())
-        .addAllRecorded(acknowledged.heard(node.name(), heartbeat.getAcknowledgedList()))
-        .build();
+    var reply =
+        NodeHeartbeatReply.newBuilder().setRepair(leadership.state().repairPolicy().toProto());
+    acknowledged.answer(heartbeat, reply);
+    return reply.build();
+  }
+
+  LengthList reportLengths(LengthList lengths) {
+    return LengthList.newBuilder().addAllSegments(acknowledged.heard(lengths)).build();
+  }
+
+  EndLogsReply endLogs(EndLogsRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    var reply = (EndLogsReply) write(Command.newBuilder().setEndLogs(request));
+    if (!acknowledged.mayLag()) {
+      return reply;
+    }
+    var warned = reply.toBuilder();
+    warned.getEntriesBuilderList().stream()
+        .filter(EntryReply.Builder::hasLog)
+        .forEach(entry -> entry.getLogBuilder().setLengthsMayLag(true));
+    return warned.build();
   }
 
   NodesReply nodes(NodesRequest request, Duration wait)
@@ -241,7 +262,11 @@ final class CatalogLeader implements AutoCloseable {
           var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
           leadership.submit(Command.newBuilder().setBeginEra(begin));
         }
+        if (ticks % NodeLiveness.TICKS_A_SECOND == 1) {
+          acknowledged.recallFromMembers();
+        }
         environment.sleep(NodeLiveness.TICK);
+        acknowledged.tick();
         liveness.tick();
         news.tick();
 

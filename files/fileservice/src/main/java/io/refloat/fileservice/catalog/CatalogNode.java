@@ -4,6 +4,9 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.raft.RaftMember;
+import io.refloat.fileservice.folder.FileIo;
+import io.refloat.fileservice.lengths.LengthKeeper;
+import io.refloat.fileservice.lengths.UnrecordedLengths;
 import io.refloat.fileservice.space.Ballast;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -66,6 +69,11 @@ public final class CatalogNode implements AutoCloseable {
       var routes = new Routes();
       member.addRoutesTo(routes);
       service.addTo(routes);
+      var keeper =
+          new LengthKeeper(
+              environment, new UnrecordedLengths(environment), FileIo.SYSTEM, settings.directory());
+      closers.push(keeper::close);
+      keeper.addTo(routes);
       closers.push(network.listen(settings.listen(), routes)::close);
       member.start(service::lead);
       return this;

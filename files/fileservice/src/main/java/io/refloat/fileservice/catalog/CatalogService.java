@@ -17,7 +17,6 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
-import io.refloat.protocol.files.EndLogsReply;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.GenerationReply;
 import io.refloat.protocol.files.GenerationRequest;
@@ -84,6 +83,7 @@ public final class CatalogService {
     write(
         routes, CatalogAdminGrpc.getRetireMethod(), Command.Builder::setRetire, RetireReply.class);
     add(routes, CatalogGrpc.getHeartbeatMethod(), CatalogLeader::heartbeat);
+    add(routes, CatalogGrpc.getReportLengthsMethod(), CatalogLeader::reportLengths);
     add(
         routes,
         CatalogGrpc.getNodesMethod(),
@@ -120,7 +120,7 @@ public final class CatalogService {
         CatalogGrpc.getAcceptCutOffMethod(),
         Command.Builder::setAcceptCutOff,
         OutcomeReply.class);
-    write(routes, CatalogGrpc.getEndLogsMethod(), Command.Builder::setEndLogs, EndLogsReply.class);
+    add(routes, CatalogGrpc.getEndLogsMethod(), CatalogLeader::endLogs);
     write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
     write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
     write(

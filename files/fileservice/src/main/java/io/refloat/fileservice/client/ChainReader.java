@@ -40,6 +40,7 @@ final class ChainReader implements LogReader {
   private final NodeDirectory nodes;
   private final NamespaceClient names;
   private final Retries retries;
+  private final FollowedLengths followed;
   private final long end;
   private SegmentChain chain;
   private @Nullable SegmentCursor cursor;
@@ -55,6 +56,7 @@ final class ChainReader implements LogReader {
       NodeDirectory nodes,
       NamespaceClient names,
       Retries retries,
+      FollowedLengths followed,
       SegmentChain chain,
       long from,
       long end) {
@@ -62,6 +64,7 @@ final class ChainReader implements LogReader {
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
+    this.followed = followed;
     this.chain = chain;
     this.end = end;
     this.position = from;
@@ -172,6 +175,7 @@ final class ChainReader implements LogReader {
   }
 
   private boolean take(Optional<LogTailPoll.Sighting> sighting) {
+    sighting.ifPresent(seen -> followed.saw(seen.segment(), seen.acknowledged()));
     sighting.ifPresent(seen -> readFrom(seen.segment(), seen.acknowledged()));
     return sighting.isPresent();
   }

@@ -70,6 +70,7 @@ public final class FileService implements SharedStorage {
   private final FileLookups lookups;
   private final Retries retries;
   private final FenceCalls fences;
+  private final FollowedLengths followed;
   private final Sealer sealer;
 
   private FileService(
@@ -87,7 +88,8 @@ public final class FileService implements SharedStorage {
     lookups = new FileLookups(environment, names);
     retries = new Retries(environment, patience);
     fences = new FenceCalls(nodes, names);
-    sealer = new Sealer(nodes, names, fences);
+    followed = new FollowedLengths(nodes, names);
+    sealer = new Sealer(nodes, names, fences, followed);
   }
 
   public static FileService connect(List<Address> catalogMembers) {
@@ -174,14 +176,14 @@ public final class FileService implements SharedStorage {
       throw new IllegalArgumentException("entries are numbered from 0, not " + from);
     }
     var chain = new SegmentChain(path, names.log(path));
-    return new ChainReader(nodes, names, retries, chain, from, Long.MAX_VALUE);
+    return new ChainReader(nodes, names, retries, followed, chain, from, Long.MAX_VALUE);
   }
 
   @Override
   public LogReader readSpan(StoragePath path, FencedLog.Span span) {
     var chain =
         new SegmentChain(path, Locators.log(path, span.locator()).orElseGet(() -> names.log(path)));
-    return new ChainReader(nodes, names, retries, chain, span.first(), span.end());
+    return new ChainReader(nodes, names, retries, followed, chain, span.first(), span.end());
   }
 
   @Override
@@ -199,7 +201,7 @@ public final class FileService implements SharedStorage {
    * that is still alive moves on to another segment.
    */
   public void seal(StoragePath path, Log log, List<Segment> open) {
-    sealer.seal(new LogRef(path, log.getId()), open);
+    sealer.seal(new SegmentChain(path, log), open);
   }
 
   /** Whether all live copies of an open segment answer, and that is too little to seal it. */
@@ -355,6 +357,7 @@ public final class FileService implements SharedStorage {
   @Override
   public void close() {
     List.copyOf(writers).forEach(LogWriter::close);
+    followed.close();
     nodes.close();
     closed.complete(null);
   }
@@ -394,7 +397,7 @@ public final class FileService implements SharedStorage {
     var marked = new SegmentChain(path, fences.mark(path, false));
     List<Segment> lost = lostSegmentsOf(path);
     List<Id> lostIds = lost.stream().map(Segment::getId).toList();
-    SegmentChain chain = requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost));
+    SegmentChain chain = requireFinal(marked, sealer.salvage(marked, lost));
     return chain.withGaps(
         0,
         it ->
@@ -440,7 +443,7 @@ public final class FileService implements SharedStorage {
   }
 
   private SegmentChain sealRest(SegmentChain marked) {
-    return requireFinal(marked, sealer.seal(marked.ref(), marked.open()));
+    return requireFinal(marked, sealer.seal(marked, marked.open()));
   }
 
   private static SegmentChain requireFinal(SegmentChain marked, Optional<SegmentChain> sealed) {
@@ -450,6 +453,7 @@ public final class FileService implements SharedStorage {
             () ->
                 new StorageException(
                     Reason.UNAVAILABLE,
-                    marked.ref() + " was deleted in mid-fence, or a node has retired"));
+                    marked.ref()
+                        + " was deleted in mid-fence, or the catalog has passed over a seal"));
   }
 }

@@ -25,8 +25,12 @@ final class Sealer {
   private final NamespaceClient names;
   private final FenceCalls calls;
   private final CopyMaker maker;
+  private final FollowedLengths followed;
+  private final LengthRecall recall;
 
-  Sealer(NodeDirectory nodes, NamespaceClient names, FenceCalls calls) {
+  Sealer(NodeDirectory nodes, NamespaceClient names, FenceCalls calls, FollowedLengths followed) {
+    this.followed = followed;
+    this.recall = new LengthRecall(nodes, names.catalog());
     this.calls = calls;
     this.nodes = nodes;
     this.names = names;
@@ -37,13 +41,15 @@ final class Sealer {
    * Makes one attempt at each of {@code open}, all at once, and returns the chain with none of them
    * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
    */
-  Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
-    return seal(log, open, this::close);
+  Optional<SegmentChain> seal(SegmentChain chain, List<Segment> open) {
+    return seal(chain.ref(), open, it -> close(it, chain));
   }
 
   /** The same, but each of {@code lost} is ended at the last frame that any copy has. */
-  Optional<SegmentChain> salvage(LogRef log, List<Segment> open, List<Segment> lost) {
-    return seal(log, open, it -> lost.contains(it) ? closeAtLongest(log, it) : close(it));
+  Optional<SegmentChain> salvage(SegmentChain chain, List<Segment> lost) {
+    LogRef log = chain.ref();
+    return seal(
+        log, chain.open(), it -> lost.contains(it) ? closeAtLongest(log, it) : close(it, chain));
   }
 
   /** Whether every live copy answers, and all that they say is too little for a seal. */
@@ -95,14 +101,15 @@ final class Sealer {
     return new StorageException(reason, "cannot seal " + log + ": " + cause.getMessage(), cause);
   }
 
-  private Segment close(Segment segment) {
-    SegmentId id = SegmentId.of(segment.getId());
-    if (segment.getUnused()) {
+  private Segment close(Segment listed, SegmentChain chain) {
+    SegmentId id = SegmentId.of(listed.getId());
+    if (listed.getUnused()) {
       return OpenSegment.sealed(id, FrameRange.EMPTY, List.of()).toBuilder()
           .setUnused(true)
           .build();
     }
-    List<Testimony> heard = new TokenRevocation(nodes, calls, segment, _ -> true).hearEnough();
+    List<Testimony> heard = new TokenRevocation(nodes, calls, listed, _ -> true).hearEnough();
+    Segment segment = withUnrecorded(listed, heard, chain.log().getLengthsMayLag());
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
     try {
       return closeAt(choice, segment, heard);
@@ -115,6 +122,24 @@ final class Sealer {
           segment,
           rest);
     }
+  }
+
+  /**
+   * Adds what others know to have been acknowledged. Nobody is asked in the usual case, in which
+   * two witnesses have spoken, and the catalog has been hearing them and recording all along.
+   */
+  private Segment withUnrecorded(Segment listed, List<Testimony> heard, boolean recordMayLag) {
+    SegmentId id = SegmentId.of(listed.getId());
+    long least = Math.max(listed.getAcknowledged(), followed.lengthOf(id));
+    SealChoice choice = SealChoice.from(heard, listed).orElse(null);
+    if (choice != null
+        && nodes.allows(ClusterVersion.V7)
+        && (recordMayLag
+            || choice.witnesses() < 2
+            || heard.stream().map(Testimony::node).anyMatch(nodes::isSilent))) {
+      least = Math.max(least, recall.acknowledgedOf(id, choice.witnesses() == 0));
+    }
+    return listed.toBuilder().setAcknowledged(least).build();
   }
 
   /** Whether a witness stands for the choice, and no copy knows of more that was acknowledged. */
@@ -136,7 +161,7 @@ final class Sealer {
           .filter(it -> !asked.contains(it.getNode()))
           .forEach(sealed::addUnheard);
     }
-    return sealed.build();
+    return sealed.setUnlessShort(nodes.allows(ClusterVersion.V7)).build();
   }
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */

@@ -292,8 +292,7 @@ final class CopiesService implements AutoCloseable {
     do {
       store
           .lengths(bucket)
-          .forEach(
-              (segment, length) -> reply.addCopies(FileNodeHeartbeats.heldCopy(segment, length)));
+          .forEach((segment, length) -> reply.addCopies(segment.withLength(length)));
       bucket = (bucket + 1) % CopyFolder.BUCKETS;
     } while (bucket % PAGE_BUCKETS != 0 && reply.getCopiesCount() < PAGE_COPIES);
     return reply.setNextPage(bucket).build();

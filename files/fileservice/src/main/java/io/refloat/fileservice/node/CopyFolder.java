@@ -185,16 +185,6 @@ final class CopyFolder implements AutoCloseable {
     return disk.open(identity.resolveSibling("probe"), CREATE, READ, WRITE);
   }
 
-  /** The file that belongs to {@link UnrecordedLengths}. It has frames, as a copy has. */
-  CopyFile openUnrecorded(SegmentId as, OpenOption... options) throws IOException {
-    return new CopyFile(disk, as, disk.open(identity.resolveSibling("acknowledged"), options));
-  }
-
-  /** Makes the names of the files that are no copies durable. */
-  void syncRoot() throws IOException {
-    sync(identity.resolveSibling("."));
-  }
-
   DiskReserve disk() {
     return disk;
   }

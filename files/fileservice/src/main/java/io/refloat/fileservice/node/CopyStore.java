@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.lengths.UnrecordedLengths;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class CopyStore {
   CopyStore(Environment environment, CopyFolder folder) {
     this.environment = environment;
     this.folder = folder;
-    this.unrecorded = new UnrecordedLengths(environment, folder);
+    this.unrecorded = new UnrecordedLengths(environment);
     this.tokens = environment.secureRandom();
     this.shunnedUntilNanos = environment.nanos();
   }

@@ -3,6 +3,8 @@ package io.refloat.fileservice.node;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.lengths.LengthKeeper;
+import io.refloat.fileservice.lengths.LengthSpreader;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -23,7 +25,8 @@ public final class FileNode implements AutoCloseable {
   private final CopiesService service;
   private final Network.Listener listener;
   private final Thread heartbeating;
-  private final Thread savingLengths;
+  private final LengthKeeper keeper;
+  private final Thread spreadingLengths;
 
   private FileNode(
       FileNodeSettings settings,
@@ -42,8 +45,11 @@ public final class FileNode implements AutoCloseable {
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId, timeouts);
     var pace = new RepairThrottle(environment, settings.repairBytesPerSecond());
     probe = new DiskProbe(environment, timeouts, folder);
+    keeper = new LengthKeeper(environment, store.unrecorded(), folder.disk(), settings.folder());
+    var spreader = new LengthSpreader(environment, timeouts, network, keeper);
     var heartbeats =
-        new FileNodeHeartbeats(environment, timeouts, network, catalog, store, folder, probe);
+        new FileNodeHeartbeats(
+            environment, timeouts, network, catalog, store, folder, probe, spreader);
     var fetcher = new Fetcher(environment, timeouts, network, store, folder, pace);
     this.folder = folder;
     scrubber =
@@ -53,6 +59,7 @@ public final class FileNode implements AutoCloseable {
     try {
       Routes routes = NodeVersions.addTo(service.routes(), network.version());
       Observations.addTo(routes, network, environment);
+      keeper.addTo(routes);
       listener = network.listen(settings.listen(), routes, List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
       release();
@@ -70,9 +77,7 @@ public final class FileNode implements AutoCloseable {
             .build();
     folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self, pace));
-    savingLengths =
-        environment.startDedicated(
-            "save-lengths", () -> store.unrecorded().saveWhileUnrecorded(FileNodeHeartbeats.EVERY));
+    spreadingLengths = environment.start("spread-lengths", heartbeats::spreadLengths);
   }
 
   public static FileNode start(FileNodeSettings settings) {
@@ -111,7 +116,7 @@ public final class FileNode implements AutoCloseable {
   @Override
   public void close() {
     heartbeating.interrupt();
-    savingLengths.interrupt();
+    spreadingLengths.interrupt();
     listener.close();
     release();
   }
@@ -121,6 +126,7 @@ public final class FileNode implements AutoCloseable {
     service.close();
     scrubber.close();
     probe.close();
+    keeper.close();
     try {
       folder.close();
     } catch (IOException e) {

@@ -5,11 +5,13 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.lengths.LengthSpreader;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.space.NodeSpace;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
-import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.LengthList;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeHeartbeatReply;
 import io.refloat.protocol.files.NodeInfo;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +50,11 @@ final class FileNodeHeartbeats {
   private boolean bound;
   private ClusterVersion recorded = ClusterVersion.OLDEST_STORED;
   private String namesake = "";
-  private Duration reportGap = EVERY;
+  private final LengthSpreader spreader;
+  private int keepersHash;
+  private volatile Duration reportGap = EVERY;
+  private volatile OptionalLong callingSinceNanos = OptionalLong.empty();
+  private volatile boolean recordingLate;
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
   private final Metrics.Counter damaged;
@@ -59,7 +66,9 @@ final class FileNodeHeartbeats {
       CatalogClient catalog,
       CopyStore store,
       CopyFolder folder,
-      DiskProbe probe) {
+      DiskProbe probe,
+      LengthSpreader spreader) {
+    this.spreader = spreader;
     this.environment = environment;
     this.patience = timeouts.silence();
     this.network = network;
@@ -107,6 +116,29 @@ final class FileNodeHeartbeats {
     }
   }
 
+  /** Runs until interrupted, on a thread of its own, since a heartbeat may take seconds to fail. */
+  void spreadLengths() {
+    spreader.run(this::overdueLengths, this::untilNextLook);
+  }
+
+  private Duration untilNextLook() {
+    Duration left = untilUnanswered();
+    return left.isPositive() ? left : reportGap;
+  }
+
+  /** A heartbeat counts as unanswered once it has taken as long as the gap between two reports. */
+  private Duration untilUnanswered() {
+    long now = environment.nanos();
+    return reportGap.minusNanos(now - callingSinceNanos.orElse(now));
+  }
+
+  /** Those that it only keeps for other nodes are theirs to spread. */
+  private LengthList overdueLengths() {
+    return !untilUnanswered().isPositive() || !heard || recordingLate
+        ? store.unrecorded().toList(it -> store.live(SegmentId.of(it.getSegment())).isPresent())
+        : LengthList.getDefaultInstance();
+  }
+
   /** Until the next beat is due, or may bring news. Returns how long that was, less any pause. */
   private Duration rest() throws InterruptedException {
     long start = environment.nanos();
@@ -129,8 +161,11 @@ final class FileNodeHeartbeats {
         .setDiskDead(probe.isDead())
         .setTight(disk.room() != DiskSpace.AMPLE)
         .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
-    reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
-    heartbeat.addAllAcknowledged(store.unrecorded().toReport());
+    reports.forEach((segment, length) -> heartbeat.addDamaged(segment.withLength(length)));
+    heartbeat
+        .addAllAcknowledged(store.unrecorded().toList().getSegmentsList())
+        .setKnownKeepers(keepersHash);
+    callingSinceNanos = OptionalLong.of(environment.nanos());
     try {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new FolderIdentity(self.getName(), heartbeat.getCatalog()));
@@ -141,10 +176,8 @@ final class FileNodeHeartbeats {
       heard = reply.getNamesake().isEmpty();
       if (heard) {
         pace.follow(reply.getRepair());
-        reportGap =
-            reply.getReportGapMillis() > 0 ? Duration.ofMillis(reply.getReportGapMillis()) : EVERY;
         reports.forEach(unreported::remove);
-        store.unrecorded().markRecorded(reply.getRecordedList());
+        followLengths(reply);
       } else if (!reply.getNamesake().equals(namesake)) {
         log.warn("Cannot join while another {} runs at {}", self.getName(), reply.getNamesake());
       }
@@ -152,6 +185,19 @@ final class FileNodeHeartbeats {
     } catch (StorageException e) {
       heard = false;
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
+    } finally {
+      callingSinceNanos = OptionalLong.empty();
+    }
+  }
+
+  private void followLengths(NodeHeartbeatReply reply) {
+    reportGap =
+        reply.getReportGapMillis() > 0 ? Duration.ofMillis(reply.getReportGapMillis()) : EVERY;
+    recordingLate = reply.getRecordingLate();
+    store.unrecorded().markRecorded(reply.getRecordedList());
+    if (reply.getKeepersCount() > 0) {
+      spreader.setKeepers(reply.getKeepersList().stream().map(Address::parse).toList());
+      keepersHash = reply.getKeepersHash();
     }
   }
 
@@ -183,9 +229,5 @@ final class FileNodeHeartbeats {
             }
           });
     }
-  }
-
-  static HeldCopy heldCopy(SegmentId segment, long length) {
-    return HeldCopy.newBuilder().setSegment(segment.toProto()).setLength(length).build();
   }
 }

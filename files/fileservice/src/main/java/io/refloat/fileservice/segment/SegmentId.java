@@ -1,5 +1,6 @@
 package io.refloat.fileservice.segment;
 
+import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.Id;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -21,6 +22,10 @@ public record SegmentId(int era, long random) implements Comparable<SegmentId> {
     return Optional.of(
         new SegmentId(
             HexFormat.fromHexDigits(text, 0, 8), HexFormat.fromHexDigitsToLong(text, 9, 25)));
+  }
+
+  public HeldCopy withLength(long length) {
+    return HeldCopy.newBuilder().setSegment(toProto()).setLength(length).build();
   }
 
   public Id toProto() {

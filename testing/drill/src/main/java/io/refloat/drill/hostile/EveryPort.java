@@ -15,6 +15,7 @@ import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.LengthsGrpc;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.gateway.GatewayGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
@@ -145,7 +146,8 @@ final class EveryPort {
                   CatalogGrpc.getServiceDescriptor(),
                   CatalogAdminGrpc.getServiceDescriptor(),
                   CatalogPeerGrpc.getServiceDescriptor());
-          case FILE_NODE -> Stream.of(CopiesGrpc.getServiceDescriptor());
+          case FILE_NODE ->
+              Stream.of(CopiesGrpc.getServiceDescriptor(), LengthsGrpc.getServiceDescriptor());
           case GATEWAY -> Stream.of(GatewayGrpc.getServiceDescriptor());
         };
     return Stream.concat(own, Stream.of(RelayGrpc.getServiceDescriptor()))

@@ -20,6 +20,7 @@ import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,11 @@ public final class CatalogClient {
   /** If the leader may be among them, has the other members look for themselves. Never blocks. */
   public void hint(SilentNodes silent) {
     finder.hint(silent);
+  }
+
+  /** Those that it was given or has heard of. Never blocks. */
+  public Set<Address> members() {
+    return finder.members();
   }
 
   /** What tells this catalog from every other. Waits for a leader, if it is not yet known. */

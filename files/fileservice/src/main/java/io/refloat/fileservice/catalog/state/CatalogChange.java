@@ -131,16 +131,15 @@ public interface CatalogChange {
     String path = CatalogWire.path(request.getPath());
     SegmentId log = SegmentId.of(request.getLog());
     List<Sealed> seals = request.getSegmentsList().stream().map(CatalogWire::sealed).toList();
-    List<SegmentId> takenForUnused =
-        request.getSegmentsList().stream()
-            .filter(Segment::getUnused)
-            .map(segment -> SegmentId.of(segment.getId()))
-            .toList();
     return state -> {
-      // A writer that is not fenced may have moved to such a segment since the sealer looked.
+      List<SegmentId> outdated =
+          request.getSegmentsList().stream()
+              .filter(seal -> isOutdated(state, seal))
+              .map(seal -> SegmentId.of(seal.getId()))
+              .toList();
       List<Sealed> valid =
           seals.stream()
-              .filter(seal -> !takenForUnused.contains(seal.id()) || isUnused(state, seal.id()))
+              .filter(seal -> !outdated.contains(seal.id()))
               // A slow sealer may have made its copy on a node that has since been switched off.
               .filter(seal -> !new Retirements(state).anyIsRetired(seal.nodes()))
               .toList();
@@ -176,8 +175,14 @@ public interface CatalogChange {
     };
   }
 
-  private static boolean isUnused(CatalogState state, SegmentId id) {
-    return state.namespace().segment(id) instanceof Open open && open.unused();
+  /**
+   * Since the sealer looked, a writer that is not fenced may have moved to an unused segment, and a
+   * keeper of lengths may have shown that the copies are short.
+   */
+  private static boolean isOutdated(CatalogState state, Segment seal) {
+    return state.namespace().segment(SegmentId.of(seal.getId())) instanceof Open open
+        && ((seal.getUnused() && !open.unused())
+            || (seal.getUnlessShort() && seal.getSealed().getLength() < open.acknowledged()));
   }
 
   private static CatalogChange recordAcknowledged(RecordAcknowledged request) {

@@ -5,6 +5,8 @@ import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.fileservice.catalog.disk.VoterSet;
 import io.refloat.fileservice.catalog.raft.GroupView;
 import io.refloat.fileservice.catalog.raft.RaftMember;
+import io.refloat.fileservice.lengths.LengthKeeper;
+import io.refloat.fileservice.lengths.UnrecordedLengths;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.simulation.SimulatedNode;
@@ -78,6 +80,9 @@ final class CatalogHost extends StorageHost implements GroupView {
     var service = new CatalogService(this, settings, process.network(), process);
     var routes = new Routes();
     service.addTo(routes);
+    var _ = settings.directory().toFile().mkdirs();
+    new LengthKeeper(process, new UnrecordedLengths(process), disk(), settings.directory())
+        .addTo(routes);
     process.network().listen(settings.listen(), routes);
     while (true) {
       process.sleep(LOOK_EVERY);

@@ -16,8 +16,7 @@ import java.util.List;
 final class FileNodeHost extends StorageHost {
   private final FileNodeSettings settings;
   private final FileServiceKnobs knobs;
-  private final SimulatedDisk.Durability durability = new SimulatedDisk.Durability();
-  private SimulatedDisk disk;
+
   private int tamperings;
 
   FileNodeHost(
@@ -27,15 +26,10 @@ final class FileNodeHost extends StorageHost {
       Path scratch,
       List<Address> catalog,
       FileServiceKnobs knobs) {
-    super(simulation, name, rack);
+    super(simulation, name, rack, knobs.syncLatency());
     Path folder = scratch.resolve(name, "data");
     this.settings = new FileNodeSettings(name, rack, new Address(name, 7200), folder, catalog);
     this.knobs = knobs;
-    this.disk = new SimulatedDisk(process(), knobs.syncLatency(), durability);
-  }
-
-  SimulatedDisk disk() {
-    return disk;
   }
 
   /** Its files, to be saved or harmed as a whole. They count as durable from here on. */
@@ -59,27 +53,8 @@ final class FileNodeHost extends StorageHost {
   }
 
   @Override
-  void kill() throws IOException {
-    super.kill();
-    disk.closeAll();
-  }
-
-  @Override
-  void losePower() throws IOException {
-    super.losePower();
-    durability.losePower(simulation.random());
-  }
-
-  /** Gives back the real files that it holds open. */
-  void release() throws IOException {
-    disk.closeAll();
-    durability.writeBack();
-  }
-
-  @Override
   Runnable programOf(SimulatedNode fresh) {
-    var own = new SimulatedDisk(fresh, knobs.syncLatency(), durability);
-    disk = own;
+    SimulatedDisk own = disk();
     return () -> FileNode.start(settings, own, knobs.timeouts(), fresh.network(), fresh);
   }
 }

@@ -10,6 +10,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ final class FileServiceRun {
   private static final int ROUNDS = 6;
   private static final Duration CALM = Duration.ofSeconds(1);
 
+  private final Versions versions;
   private final Path scratch;
   private final WaitTimes appends;
   private final WaitTimes fences;
@@ -39,11 +41,22 @@ final class FileServiceRun {
   private @Nullable CopyAudit audit;
   private long acknowledgedWrites;
   private int faults;
+  private ClusterVersion risenTo = ClusterVersion.ROLLING_UPGRADES;
 
   /** A run that broke no promise, with a digest of every switch between its threads. */
   record Result(long acknowledgedWrites, int faults, long digest) {}
 
-  private FileServiceRun(Path scratch, WaitTimes appends, WaitTimes fences) {
+  /** The cluster versions at which a run goes. */
+  enum Versions {
+    NEWEST,
+    /** As a cluster does whose upgrade is never finalized. */
+    OLDEST,
+    /** From the oldest on, each is activated while a fault lasts. */
+    RISING
+  }
+
+  private FileServiceRun(Versions versions, Path scratch, WaitTimes appends, WaitTimes fences) {
+    this.versions = versions;
     this.scratch = scratch;
     this.appends = appends;
     this.fences = fences;
@@ -53,8 +66,11 @@ final class FileServiceRun {
    * Throws an {@link AssertionError} that names the seed and the first broken promise. Adds the
    * {@link MaskedWaits} to {@code appends} and {@code fences}.
    */
-  static Result of(long seed, WaitTimes appends, WaitTimes fences) throws IOException {
-    var run = new FileServiceRun(Files.createTempDirectory("refloat-simulation"), appends, fences);
+  static Result of(long seed, Versions versions, WaitTimes appends, WaitTimes fences)
+      throws IOException {
+    var run =
+        new FileServiceRun(
+            versions, Files.createTempDirectory("refloat-simulation"), appends, fences);
     try (var bugs = new LoggedBugs()) {
       long digest =
           Simulation.run(
@@ -77,8 +93,8 @@ final class FileServiceRun {
     log.info("This seed has {}", knobs);
     service = new SimulatedFileService(simulation, knobs, scratch);
     service.start();
-    try (FileService first = service.connect()) {
-      first.activate(ClusterVersion.NEWEST);
+    if (versions == Versions.NEWEST) {
+      activate(service, ClusterVersion.NEWEST);
     }
     audit = CopyAudit.start(service);
     var violations = new Violations();
@@ -107,6 +123,28 @@ final class FileServiceRun {
       throw new AssertionError(violations.list().getFirst());
     }
     acknowledgedWrites = workload.acknowledgedWrites();
+  }
+
+  private static void activate(SimulatedFileService service, ClusterVersion version) {
+    try (FileService client = service.connect()) {
+      while (true) {
+        try {
+          client.activate(version);
+          return;
+        } catch (StorageException e) {
+          log.info("Cannot activate version {} yet: {}", version, e.getMessage());
+        }
+      }
+    }
+  }
+
+  /** At every other fault, so that each version also meets one that begins after it. */
+  private void riseIfDue(SimulatedFileService service) {
+    if (versions == Versions.RISING && faults % 2 == 0 && ClusterVersion.NEWEST.isAfter(risenTo)) {
+      var next = new ClusterVersion(risenTo.number() + 1);
+      risenTo = next;
+      service.simulation.driver().start("activate", () -> activate(service, next));
+    }
   }
 
   private interface Round {
@@ -167,6 +205,7 @@ final class FileServiceRun {
     injector.inflict(
         nested.getFirst(),
         () -> {
+          riseIfDue(Objects.requireNonNull(service));
           injector.linger();
           if (nested.size() > 1) {
             inflict(injector, nested.subList(1, nested.size()));

@@ -18,7 +18,8 @@ public record FileServiceSimulation(int seeds, int enoughFailures) implements Dr
     for (int failures = 0; done < seeds && failures < enoughFailures; done++) {
       run.progress("seed %d, %d of %d".formatted(run.seed() + done, done + 1, seeds));
       try {
-        FileServiceRun.Result result = FileServiceRun.of(run.seed() + done, appends, fences);
+        long seed = run.seed() + done;
+        FileServiceRun.Result result = FileServiceRun.of(seed, versionsOf(seed), appends, fences);
         writes += result.acknowledgedWrites();
         faults += result.faults();
         digest = 31 * digest + result.digest();
@@ -30,6 +31,14 @@ public record FileServiceSimulation(int seeds, int enoughFailures) implements Dr
     return new Findings(
         writes,
         new Figures(done, faults, Waits.of(appends), Waits.of(fences), Long.toHexString(digest)));
+  }
+
+  private static FileServiceRun.Versions versionsOf(long seed) {
+    return switch (Math.floorMod(seed, 6)) {
+      case 2 -> FileServiceRun.Versions.OLDEST;
+      case 4 -> FileServiceRun.Versions.RISING;
+      default -> FileServiceRun.Versions.NEWEST;
+    };
   }
 
   /** The waits are in virtual time, and leave out those that an outage excuses. */

@@ -48,7 +48,7 @@ final class SimulatedFileService {
     this.catalog = new CatalogClient(simulation.driver().network(), simulation.driver(), members);
     for (int i = 0; i < members.size(); i++) {
       var settings =
-          new CatalogSettings(members.get(i), members, scratch)
+          new CatalogSettings(members.get(i), members, scratch.resolve(members.get(i).host()))
               .withReplaceAfter(knobs.replaceAfter())
               .withTimeouts(timeouts)
               .inRack(rack(i, knobs));
@@ -178,8 +178,8 @@ final class SimulatedFileService {
 
   /** For when the simulation has ended. */
   void release() throws IOException {
-    for (FileNodeHost node : fileNodes) {
-      node.release();
+    for (StorageHost host : hosts()) {
+      host.release();
     }
   }
 

@@ -35,6 +35,7 @@ class FileServiceRunTest {
   }
 
   private static FileServiceRun.Result run(long seed) throws IOException {
-    return FileServiceRun.of(seed, new WaitTimes(), new WaitTimes());
+    return FileServiceRun.of(
+        seed, FileServiceRun.Versions.NEWEST, new WaitTimes(), new WaitTimes());
   }
 }

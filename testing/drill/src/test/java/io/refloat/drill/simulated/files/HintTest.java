@@ -113,7 +113,7 @@ class HintTest {
 
   @Test
   void aRacksLogsAreFencedInTwoCommandsAndAMissingOneFailsAlone() {
-    RepairScenario.run(
+    RepairScenario.runAtNewest(
         scratch,
         3,
         3,

@@ -147,7 +147,10 @@ class OldDisksTest {
   /** The writer has told the whole copy's node what was acknowledged, and it has kept that. */
   @Test
   void aLossIsReportedWhenAWholeCopyReturnsAfterTheFence() {
-    run(
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
         it -> {
           LogWriter writer = it.startLog(LOG, 5);
           List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
@@ -158,7 +161,7 @@ class OldDisksTest {
             it.driver.sleep(SECOND);
           }
           it.service.clients.getLast().kill();
-          cutThePower(it, old);
+          cutThePowerSoThatNoCallOutlastsIt(it, old);
           start(old);
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
 
@@ -172,7 +175,10 @@ class OldDisksTest {
   /** No frame follows it, so the node has saved the writer's word by itself. */
   @Test
   void soIsTheLossOfOneLastWriteUntilAnOperatorHasSeenItThoughTheLogIsDeleted() {
-    run(
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
         it -> {
           fenceWithoutTheLastWrites(it, 1, SECOND);
           it.client.delete(LOG);
@@ -189,7 +195,10 @@ class OldDisksTest {
   /** Each frame says that the one before it was acknowledged. Nothing says so of the last. */
   @Test
   void soIsTheLossOfWritesStraightBeforeThePowerCut() {
-    run(
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
         it -> {
           fenceWithoutTheLastWrites(it, 3, Duration.ZERO);
           it.service.fileNodes.getLast().start();
@@ -232,7 +241,7 @@ class OldDisksTest {
     }
     it.driver.sleep(thenIdle);
     it.service.clients.getLast().kill();
-    cutThePower(it, old);
+    cutThePowerSoThatNoCallOutlastsIt(it, old);
     start(old);
     assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
   }
@@ -267,6 +276,16 @@ class OldDisksTest {
       node.files().rollBack();
     }
     it.service.consensus.members().forEach(CatalogHost::start);
+  }
+
+  /** A member that is back in no time could be told a length by a call that is still on its way. */
+  private static void cutThePowerSoThatNoCallOutlastsIt(RepairScenario it, List<FileNodeHost> old)
+      throws IOException, InterruptedException {
+    for (FileNodeHost node : it.service.fileNodes) {
+      node.kill();
+    }
+    it.driver.sleep(SECOND);
+    cutThePower(it, old);
   }
 
   private static void killTheCatalog(RepairScenario it) throws IOException {

@@ -34,6 +34,7 @@ final class RepairScenario {
   static final Duration WAIT = Duration.ofSeconds(20);
 
   final SimulatedFileService service;
+  final Path folder;
   final SimulatedNode driver;
   final FileService client;
   final List<StoragePath> files = new ArrayList<>();
@@ -42,7 +43,8 @@ final class RepairScenario {
     void play(RepairScenario scenario) throws IOException, InterruptedException;
   }
 
-  private RepairScenario(SimulatedFileService service) {
+  private RepairScenario(SimulatedFileService service, Path folder) {
+    this.folder = folder;
     this.service = service;
     this.driver = service.simulation.driver();
     this.client = service.connect();
@@ -52,7 +54,23 @@ final class RepairScenario {
     run(scratch, 0, racks, nodes, script);
   }
 
+  /** Plays it at the oldest version at which a cluster can run, and at the newest. */
   static void run(Path scratch, int zones, int racks, int nodes, Script script) {
+    run(ClusterVersion.ROLLING_UPGRADES, scratch.resolve("oldest"), zones, racks, nodes, script);
+    runAtNewest(scratch, zones, racks, nodes, script);
+  }
+
+  /** For what an earlier version does not promise. */
+  static void runAtNewest(Path scratch, int racks, int nodes, Script script) {
+    runAtNewest(scratch, 0, racks, nodes, script);
+  }
+
+  static void runAtNewest(Path scratch, int zones, int racks, int nodes, Script script) {
+    run(ClusterVersion.NEWEST, scratch.resolve("newest"), zones, racks, nodes, script);
+  }
+
+  private static void run(
+      ClusterVersion version, Path scratch, int zones, int racks, int nodes, Script script) {
     var knobs =
         new FileServiceKnobs(
             racks, nodes, 3, Duration.ofMillis(8), WAIT, SECOND, 1, Timeouts.DEFAULT, zones);
@@ -63,8 +81,8 @@ final class RepairScenario {
           service.start();
           CopyAudit.start(service);
           simulation.driver().sleep(SECOND.multipliedBy(3));
-          var scenario = new RepairScenario(service);
-          scenario.client.activate(ClusterVersion.NEWEST);
+          var scenario = new RepairScenario(service, scratch);
+          scenario.client.activate(version);
           script.play(scenario);
           scenario.files.forEach(scenario::verify);
           service.release();

@@ -83,7 +83,7 @@ class RetirementTest {
 
           it.await(300, status -> areEven(status.getUsageList()));
           it.driver.sleep(WAIT.multipliedBy(4));
-          assertThat(copiesOnDisks()).isEqualTo(3 * 200);
+          assertThat(copiesOnDisks(it.folder)).isEqualTo(3 * 200);
         });
   }
 
@@ -182,8 +182,8 @@ class RetirementTest {
     return bytes.getMin() > 0.9 * bytes.getAverage() && bytes.getMax() < 1.1 * bytes.getAverage();
   }
 
-  private long copiesOnDisks() throws IOException {
-    try (Stream<Path> files = Files.walk(scratch)) {
+  private static long copiesOnDisks(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
       return files.filter(file -> file.toFile().length() > FILE_BYTES).count();
     }
   }

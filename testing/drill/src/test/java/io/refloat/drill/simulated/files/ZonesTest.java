@@ -107,7 +107,7 @@ class ZonesTest {
 
   @Test
   void aWholeZoneCannotRetire() {
-    RepairScenario.run(
+    RepairScenario.runAtNewest(
         scratch,
         3,
         12,
