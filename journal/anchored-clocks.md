@@ -51,7 +51,7 @@ A machine cannot tell that it was suspended. So a request to a table with a limi
 Expiry runs at most 0.1 s past the confirmed time, and so is up to 0.2 s late on an idle server. A leap too small to be missed can hide a cell that 0.1 s early, and its horizon makes that final. In `ClocksOfRequestsTest`, none of 600 requests waits for a witness.
 Answers to appends carry no clock: on a stream they would need to say which message they follow, and only a read that logs a horizon is confirmed by one. That read sends the usual confirmation beside it.
 
-One case is weaker than before. If a client's and a server's virtual machines are suspended together, the client vouches for a stale stamp until the server's next heartbeat, and that cell expires early. Two machines' clocks have then failed, so no promise is broken, but two witnesses on another host would have noticed.
+**Since then** a write [asks the file nodes first](bug-woken-machine-stamps-in-the-past.md#a-client-that-is-stopped-with-its-server), because one case was weaker than before. If a client's and a server's virtual machines are suspended together, the client vouches for a stale stamp until the server's next heartbeat, and that cell expires early. Two machines' clocks have then failed, so no promise is broken, but two witnesses on another host would have noticed.
 
 ### The vote
 

@@ -249,3 +249,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | Chaos's floods; `drill stuck-lock` | Dropped their table; timed a quiet drain | Purge it; run other operations during the drain | As strict; stricter |
 | `ArchitectureTest`, `MutualTlsTest`, `EveryPort` | | Name the new modules and methods | As strict |
 | `MonthsSimulation`, what is not counted | Left out `state.Incarnation`, which the last 256 recoveries hold. The class was renamed, so it was counted, and passed or failed by the schedule (68 rising to 80) | Leaves out `state.IncarnationId` | Not yet checked. It restores the check from before the rename |
+| `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | Not yet judged independently. Every such write now waits for a file node's clock instead, which this check does not count |

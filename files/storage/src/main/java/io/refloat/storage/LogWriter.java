@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import io.refloat.environment.clock.ClockReading;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -32,6 +33,19 @@ public interface LogWriter extends AutoCloseable {
    */
   default CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
     return CompletableFuture.completedFuture(false);
+  }
+
+  /** Whether {@link #readClocks} ever gives any. */
+  default boolean showsClocks() {
+    return false;
+  }
+
+  /**
+   * Asks the nodes that hold the end of the log for their clocks. Empty if they show none, or the
+   * writer is between two sets of nodes. Never blocks.
+   */
+  default List<CompletableFuture<ClockReading>> readClocks() {
+    return List.of();
   }
 
   /**

@@ -28,6 +28,7 @@ import io.refloat.server.rpc.ReadHandler;
 import io.refloat.server.rpc.WriteHandler;
 import io.refloat.server.wal.GroupCommitTimer;
 import io.refloat.server.wal.ReadLease;
+import io.refloat.server.wal.StorageClockCheck;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.PinnedMemtables;
 import io.refloat.shard.ShardContext;
@@ -148,7 +149,14 @@ final class Incarnation {
         new DataService.Desk(
             shards,
             new WriteHandler(shards, host, upkeep, lease, number),
-            new ReadHandler(shards, lease));
+            new ReadHandler(shards, lease),
+            new StorageClockCheck(
+                log,
+                settings.identity().machine(),
+                process.witnesses()::heardStorage,
+                settings.timeouts().lag(),
+                afterTurn,
+                process.environment()));
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =
         new ServerHeartbeats(

@@ -116,6 +116,19 @@ final class ReplicatedLogWriter implements LogWriter {
         .handle((_, refusal) -> refusal == null);
   }
 
+  @Override
+  public boolean showsClocks() {
+    return true;
+  }
+
+  @Override
+  public List<CompletableFuture<ClockReading>> readClocks() {
+    OpenSegment segment = lastAcknowledgedIn;
+    return segment == null
+        ? List.of()
+        : segment.grants().stream().map(grant -> confirm(segment, grant)).toList();
+  }
+
   private CompletableFuture<ClockReading> confirm(OpenSegment segment, OpenSegment.Grant grant) {
     var request =
         ConfirmRequest.newBuilder()

@@ -15,7 +15,10 @@ import java.util.stream.Collectors;
  */
 final class WitnessChoice {
   private static final int IN_OTHER_RACKS = 4;
+
+  /** And one for each that other racks lack: it takes two to outvote a host that was stopped. */
   private static final int IN_ITS_RACK = 2;
+
   private static final int ON_ITS_MACHINE = 2;
 
   private final TreeMap<String, List<ServerState>> racks = new TreeMap<>();
@@ -60,7 +63,7 @@ final class WitnessChoice {
     List<ServerState> chosen = inOtherRacks(server);
     repeatedMachinesLast(neighbours(server)).stream()
         .filter(it -> !it.address().host().equals(server.address().host()))
-        .limit(IN_ITS_RACK)
+        .limit(IN_ITS_RACK + IN_OTHER_RACKS - chosen.size())
         .forEach(chosen::add);
     return repeatedMachinesLast(chosen).stream().map(it -> it.address().toString()).toList();
   }

@@ -5,26 +5,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.WriteRequest;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds each request that depends on a cell's age a second clock: one of another machine, read
- * after the request was made. For a write that is usually its client's, and for a read those of the
- * file nodes that confirm it. Only where they do not agree does a request wait for {@link
- * Witnesses}.
+ * Finds each request that depends on the time a second clock: one of another machine, read after
+ * the request was made. Those are usually the clocks of the file nodes that hold the log. Only
+ * where they do not agree does a request wait for {@link Witnesses}.
+ *
+ * <p>A read is checked beside its work, since its answer can be withheld. A write is checked first,
+ * since a timestamp in the log cannot be taken back.
  */
 public final class TimeChecks {
-  private static final int CLIENTS_REMEMBERED = 4_096;
-
-  /** Longer than clients usually pause between writes, which no limit on faults tells. */
-  private static final long REMEMBERED_FOR = ClockLimits.micros(Duration.ofMinutes(10));
-
   private static final CompletableFuture<Boolean> YES = completedFuture(true);
   private static final CompletableFuture<Boolean> NO = completedFuture(false);
 
@@ -40,19 +36,13 @@ public final class TimeChecks {
       BooleanSupplier mayBegin,
       Supplier<CompletableFuture<Boolean>> after) {}
 
-  /** How far a client's wall clock was ahead of the cluster's time, when witnesses were asked. */
-  private record ClientClock(long client, long leadMicros, boolean wasConfirmed, long notedAt) {}
-
   private final ServerClock clock;
   private final Witnesses witnesses;
   private final long machine;
   private final ClockLimits limits;
-  private final AtomicReferenceArray<@Nullable ClientClock> clients =
-      new AtomicReferenceArray<>(CLIENTS_REMEMBERED);
-  private volatile long sweptAt;
 
   /**
-   * Knows no client's clock at first.
+   * Checks the requests of every incarnation of one server.
    *
    * @param machine as clients on it name it, or 0 if that is unknown
    */
@@ -61,7 +51,6 @@ public final class TimeChecks {
     this.witnesses = witnesses;
     this.machine = machine;
     limits = ClockLimits.of(timeouts);
-    sweptAt = clock.anchored().now().monotonic();
   }
 
   /** Whether clients should show their clocks, since no other machine does. */
@@ -99,60 +88,54 @@ public final class TimeChecks {
     return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), () -> YES);
   }
 
-  /** A client can make the server ask, but never moves the time by its word alone. */
-  public Check ofWrite(boolean limitsAge, WriteRequest request) {
+  /**
+   * A client's clock vouches for nothing, since it may have been stopped together with this one.
+   *
+   * @param askStorage says whether the clocks of file nodes, read from now on, agree with this one
+   */
+  public Check ofWrite(
+      boolean limitsAge, WriteRequest request, Supplier<CompletableFuture<Boolean>> askStorage) {
     if (request.getMachine() != machine) {
       clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
     }
-    LocalClock.State arrived = clock.anchored().now();
-    long lead = request.getWallMicros() - arrived.running() - arrived.steps().shiftMicros();
-    int slot = Math.floorMod(request.getClientId(), CLIENTS_REMEMBERED);
-    ClientClock last = clients.get(slot);
-    ClientClock known = last != null && last.client() == request.getClientId() ? last : null;
-    // It gains if this clock stands still, and loses for as long as the request is on its way.
-    long gained = lead - (known == null ? 0 : known.leadMicros());
-    if (!limitsAge && gained <= limits.skew() && !witnesses.isInDoubt()) {
-      return beforeWrite(NO);
-    }
-    if (known != null
-        && known.wasConfirmed()
-        && gained <= limits.agreement()
-        && gained >= -limits.period()
-        && isFromAnotherMachine(request)
-        && witnesses.isSettled(arrived)) {
-      return beforeWrite(YES);
+    if (!limitsAge && !leavesATimestampToTheServer(request)) {
+      return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
     }
     return beforeWrite(
-        witnesses
-            .confirm()
-            .thenApply(
-                isConfirmed -> {
-                  long found = lead - timeLostSince(arrived);
-                  forgetOldClients(arrived.monotonic());
-                  clients.set(
-                      slot,
-                      new ClientClock(
-                          request.getClientId(), found, isConfirmed, arrived.monotonic()));
-                  return isConfirmed;
-                }));
+        askStorage.get().thenCompose(agrees -> afterStorage(agrees, limitsAge, request)));
   }
 
-  /** One that is still there waits for witnesses once more. */
-  private void forgetOldClients(long now) {
-    if (now - sweptAt < REMEMBERED_FOR) {
-      return;
+  /** A table with no limit on age must go on at full speed while nobody answers. */
+  private CompletableFuture<Boolean> afterStorage(
+      boolean agrees, boolean limitsAge, WriteRequest request) {
+    if (agrees && witnesses.isSettled(clock.anchored().now())) {
+      return YES;
     }
-    sweptAt = now;
-    for (int slot = 0; slot < CLIENTS_REMEMBERED; slot++) {
-      ClientClock client = clients.get(slot);
-      if (client != null && now - client.notedAt() > REMEMBERED_FOR) {
-        clients.compareAndSet(slot, client, null);
+    return limitsAge || witnesses.areWorthAsking() || witnesses.isInDoubt() || isAhead(request)
+        ? witnesses.confirm()
+        : NO;
+  }
+
+  /** By the time that its client has carried, or by the wall clock of one that has seen none. */
+  private boolean isAhead(WriteRequest request) {
+    long shown =
+        request.getTimeSeenMicros() == 0
+            ? request.getWallMicros()
+            : request.getTimeSeenMicros() + request.getSinceSeenMicros();
+    return shown > clock.now().micros() + limits.skew();
+  }
+
+  private static boolean leavesATimestampToTheServer(WriteRequest request) {
+    for (Change change : request.getChangesList()) {
+      for (Mutation it : change.getMutationsList()) {
+        if (it.hasPut()
+            ? !it.getPut().hasTimestampMicros()
+            : it.hasIncrement() || it.hasPutNewest()) {
+          return true;
+        }
       }
     }
-  }
-
-  private boolean isFromAnotherMachine(WriteRequest request) {
-    return machine != 0 && request.getMachine() != 0 && request.getMachine() != machine;
+    return false;
   }
 
   /** By how much this clock has been set forwards since then. */

@@ -50,6 +50,7 @@ public final class Witnesses implements AutoCloseable {
   private volatile long allAskedAt = Long.MIN_VALUE;
 
   private volatile long wallLeadAskedAbout;
+  private volatile boolean wereAskedInVain;
   private volatile boolean closed;
 
   // Guarded by this.
@@ -123,11 +124,18 @@ public final class Witnesses implements AutoCloseable {
         || Math.abs(wallLead() - wallLeadAskedAbout) > limits.agreement();
   }
 
-  /** Takes in the clock of a file node that has confirmed a read. */
-  public void heardStorage(ClockReading reading) {
-    if (overhear(reading)) {
+  /** Takes in the clock of a file node that holds the log. True if it confirms this one. */
+  public boolean heardStorage(ClockReading reading) {
+    boolean agrees = overhear(reading);
+    if (agrees) {
       storageAgreedAt.accumulateAndGet(reading.asked().least(), Math::max);
     }
+    return agrees;
+  }
+
+  /** False if there is no other machine, or all were asked in vain and none has agreed since. */
+  boolean areWorthAsking() {
+    return !wereAskedInVain && !clock.isOnlyMachine();
   }
 
   /** Whether the time was confirmed within a heartbeat, and nothing has put it in doubt since. */
@@ -232,6 +240,7 @@ public final class Witnesses implements AutoCloseable {
     return decided.thenApply(
         isDecided -> {
           allAskedAt = now.monotonic();
+          wereAskedInVain = !isDecided;
           return isDecided || clock.confirmByItself();
         });
   }
@@ -246,7 +255,10 @@ public final class Witnesses implements AutoCloseable {
   }
 
   private boolean take(LocalClock.State asked, Optional<Bounds> decided) {
-    decided.ifPresent(it -> clock.confirm(asked.steps().coldStarts(), it));
+    if (decided.isPresent()) {
+      clock.confirm(asked.steps().coldStarts(), decided.get());
+      wereAskedInVain = false;
+    }
     return decided.isPresent();
   }
 

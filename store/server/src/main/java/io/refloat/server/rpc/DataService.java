@@ -24,6 +24,7 @@ import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.rpc.PendingCall.Tickets;
 import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.wal.StorageClockCheck;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -50,7 +51,8 @@ public final class DataService {
   private final Tickets<ScanReply> scanTickets = new Tickets<>();
 
   /** What one incarnation offers to clients. */
-  public record Desk(HostedShards shards, WriteHandler writes, ReadHandler reads) {
+  public record Desk(
+      HostedShards shards, WriteHandler writes, ReadHandler reads, StorageClockCheck clocks) {
     long tableOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
@@ -168,7 +170,7 @@ public final class DataService {
     Supplier<TimeChecks.Check> checks =
         () ->
             request instanceof WriteRequest write
-                ? time.ofWrite(desk.limitsAge(operations), write)
+                ? time.ofWrite(desk.limitsAge(operations), write, desk.clocks()::fresh)
                 : time.ofRead(desk.limitsAge(operations));
     var runner = new CallRunner<>(operations, call, scheduler, environment);
     runner.startWith(CallContext.onceTimeIsChecked(desk, checks, tickets != null));

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out from storage, by no clock, that the log is still this server's. One round is under way
@@ -28,12 +27,8 @@ final class FenceCheck {
   private final Supplier<StorageSpace> space;
   private final Consumer<ClockReading> clocks;
   private final Duration patience;
-  private final Executor afterTurn;
   private final Lifetime lifetime;
-
-  // Guarded by this.
-  private boolean underWay;
-  private @Nullable CompletableFuture<Boolean> next;
+  private final SharedRounds rounds;
 
   FenceCheck(
       WriteAheadLog log,
@@ -42,27 +37,17 @@ final class FenceCheck {
       Duration patience,
       Executor afterTurn,
       Lifetime lifetime) {
-    this.afterTurn = afterTurn;
     this.log = log;
     this.space = space;
     this.clocks = clocks;
     this.patience = patience;
     this.lifetime = lifetime;
+    this.rounds = new SharedRounds(this::ask, afterTurn);
   }
 
   /** True if no fence had finished at some moment after this call began. Never blocks. */
   CompletableFuture<Boolean> fresh() {
-    CompletableFuture<Boolean> round;
-    synchronized (this) {
-      round = next == null ? new CompletableFuture<>() : next;
-      next = round;
-      if (underWay) {
-        return round;
-      }
-      underWay = true;
-    }
-    afterTurn.execute(this::beginNext);
-    return round;
+    return rounds.join();
   }
 
   /** For a read that an append confirms. These answers need no disk, and so come first. */
@@ -70,16 +55,14 @@ final class FenceCheck {
     log.confirmUnfenced(clocks);
   }
 
-  private void begin(CompletableFuture<Boolean> round) {
+  private CompletableFuture<Boolean> ask() {
     var unfenced = new CompletableFuture<Boolean>();
     Environment.Alarm late = lifetime.environment().after(patience, () -> unfenced.complete(false));
     log.confirmUnfenced(clocks)
         .whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
-    unfenced
+    return unfenced
         .whenComplete((_, _) -> late.cancel())
-        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append())
-        .whenComplete((_, _) -> beginNext())
-        .thenAccept(round::complete);
+        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append());
   }
 
   /** The same by an append, which also takes the edits that are queued. */
@@ -87,17 +70,5 @@ final class FenceCheck {
     return space.get().level() == StorageSpace.Level.EXHAUSTED
         ? lifetime.endsWithin(GAP_WHEN_EXHAUSTED).thenCompose(_ -> log.commitCounted())
         : log.commitCounted();
-  }
-
-  private void beginNext() {
-    CompletableFuture<Boolean> round;
-    synchronized (this) {
-      round = next;
-      next = null;
-      underWay = round != null;
-    }
-    if (round != null) {
-      begin(round);
-    }
   }
 }

@@ -147,6 +147,14 @@ public final class WriteAheadLog {
     return writer.confirmUnfenced(clocks);
   }
 
+  boolean showsClocks() {
+    return writer.showsClocks();
+  }
+
+  List<CompletableFuture<ClockReading>> readClocks() {
+    return writer.readClocks();
+  }
+
   /** No edit added after this call goes before the result. */
   public WalPosition end() {
     return next.position;

@@ -55,12 +55,22 @@ final class StorageClocks {
       @Override
       public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
         CompletableFuture<?>[] shown =
-            read(writer, 3).stream()
+            readClocks().stream()
                 .map(it -> it.thenAccept(clocks))
                 .toArray(CompletableFuture<?>[]::new);
         return log.confirmUnfenced(clocks)
             .thenCombine(CompletableFuture.allOf(shown), (isUnfenced, _) -> isUnfenced)
             .exceptionally(_ -> false);
+      }
+
+      @Override
+      public boolean showsClocks() {
+        return true;
+      }
+
+      @Override
+      public List<CompletableFuture<ClockReading>> readClocks() {
+        return read(writer, 3);
       }
 
       @Override

@@ -11,14 +11,15 @@ import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A request's second clock comes with a message that is sent anyway. */
+/** A request's second clock is that of a file node which holds the log. */
 class ClocksOfRequestsTest {
   private static final Duration AGE = ofSeconds(30);
 
@@ -34,15 +35,17 @@ class ClocksOfRequestsTest {
             client.jumpClock(ofHours(2));
             Table table = cluster.machines.clientOn(client).table("t");
             millisBehind(cluster, table);
-            double before = waits(cluster);
-            assertThat(before).as("for a client's first write").isPositive();
 
             for (int turn = 0; turn < 100; turn++) {
               cluster.sleep(ofMillis(7L * turn));
               assertThat(millisBehind(cluster, table)).isBetween(-20L, 20L);
             }
 
-            assertThat(waits(cluster)).isEqualTo(before);
+            assertThat(waits(cluster)).isZero();
+
+            cluster.ownerOfTheTable().jumpClock(ofSeconds(1));
+            millisBehind(cluster, table);
+            assertThat(waits(cluster)).as("once its clock is in doubt").isPositive();
           });
     }
   }
@@ -54,9 +57,40 @@ class ClocksOfRequestsTest {
 
   /** Two virtual machines of one host. Nothing that reaches the server shows the suspension. */
   @Test
-  @KnownBug(id = "C44", failsWith = "to be between")
   void norDoesOneOnAnotherMachineThatWasSuspendedForJustAsLong() {
     stampsRightAfterASuspension(AGE, "client", ofSeconds(45), true);
+  }
+
+  @Test
+  void norDoesItForATableWithNoLimitOnAge() {
+    stampsRightAfterASuspension(Duration.ZERO, "client", ofSeconds(45), true);
+  }
+
+  /** With the client, the host has another server, and any file node of those two machines. */
+  @ParameterizedTest
+  @EnumSource
+  void aWholeHostWakesToTrueTimestampsOnAnyStorage(Storage storage) {
+    for (Duration age : List.of(AGE, Duration.ZERO)) {
+      Simulation.run(
+          1,
+          simulation -> {
+            var cluster = new Cluster(simulation, new Machines(simulation, 5, storage), age);
+            List<Machine> host = cluster.machines.all.subList(2, 4);
+            cluster.moveTo(host.getFirst());
+            SimulatedNode client = simulation.node("client");
+            Table table = cluster.machines.clientOn(client).table("t");
+            millisBehind(cluster, table);
+            cluster.machines.all.forEach(Machine::killCoordinator);
+
+            client.suspend();
+            host.forEach(it -> it.processes().forEach(SimulatedNode::suspend));
+            cluster.sleep(ofSeconds(45));
+            host.forEach(it -> it.processes().forEach(SimulatedNode::resume));
+            client.resume();
+
+            assertThat(millisBehind(cluster, table)).isBetween(-200L, 20L);
+          });
+    }
   }
 
   @Test

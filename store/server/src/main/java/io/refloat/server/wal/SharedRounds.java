@@ -1,0 +1,59 @@
+package io.refloat.server.wal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Answers each caller by a question that was put after its call began. One round is under way at a
+ * time, and all who come meanwhile share the next. They are answered in the order of their calls.
+ */
+final class SharedRounds {
+  private final Supplier<CompletableFuture<Boolean>> question;
+  private final Executor afterTurn;
+
+  // Guarded by this.
+  private boolean underWay;
+  private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
+
+  /** The question must neither block nor fail. */
+  SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn) {
+    this.question = question;
+    this.afterTurn = afterTurn;
+  }
+
+  /** Never blocks. */
+  CompletableFuture<Boolean> join() {
+    var answer = new CompletableFuture<Boolean>();
+    synchronized (this) {
+      waiting.add(answer);
+      if (underWay) {
+        return answer;
+      }
+      underWay = true;
+    }
+    afterTurn.execute(this::beginNext);
+    return answer;
+  }
+
+  private void beginNext() {
+    List<CompletableFuture<Boolean>> round;
+    synchronized (this) {
+      round = waiting;
+      underWay = !round.isEmpty();
+      if (!underWay) {
+        return;
+      }
+      waiting = new ArrayList<>();
+    }
+    question
+        .get()
+        .thenAccept(
+            yes -> {
+              beginNext();
+              round.forEach(answer -> answer.complete(yes));
+            });
+  }
+}
