@@ -1,5 +1,7 @@
 package io.refloat.coordinator;
 
+import java.util.function.Consumer;
+import io.refloat.coordinator.world.StandIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -71,7 +73,28 @@ class LateServersTest {
         });
   }
 
+  /** As on slow storage: each open takes long, and none waits for another. */
+  @Test
+  void opensThatAllGetOnSideBySideAreNotBegunAgain() {
+    afterAPowerCut(
+        it -> {
+          it.opensHeldUntil = Duration.ofSeconds(35);
+          it.bytesPerSecond = 80 << 20;
+        },
+        cluster -> {
+          long lastEpoch = cluster.image().counters().epoch();
+          IntStream.range(1, SERVERS).forEach(cluster::restartServer);
+          cluster.awaitRecovered(SERVERS);
+
+          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch);
+        });
+  }
+
   private static void afterAPowerCut(Duration eachOpen, SimulatedCluster.Script script) {
+    afterAPowerCut(openingInTurn(eachOpen), script);
+  }
+
+  private static void afterAPowerCut(Consumer<StandIn> first, SimulatedCluster.Script script) {
     SimulatedCluster.run(
         1,
         1,
@@ -80,7 +103,7 @@ class LateServersTest {
           cluster.complete(Ask.create("u", SPLITS));
           cluster.servers.forEach(server -> server.node.kill());
           cluster.restartCoordinator(0);
-          restart(cluster, 0, eachOpen);
+          cluster.restartServer(0); cluster.servers.getFirst().onJoining = first;
           cluster.sleep(HEAD_START);
           assertThat(cluster.shardCounts().getFirst()).isEqualTo(150);
           script.run(cluster);
@@ -89,7 +112,10 @@ class LateServersTest {
 
   private static void restart(SimulatedCluster cluster, int server, Duration eachOpen) {
     cluster.restartServer(server);
-    cluster.servers.get(server).onJoining =
+    cluster.servers.get(server).onJoining = openingInTurn(eachOpen);
+}
+
+ private static Consumer<StandIn> openingInTurn(Duration eachOpen) { return 
         it -> {
           it.eachOpenTakes = eachOpen;
           it.bytesPerSecond = 80 << 20;

@@ -37,12 +37,12 @@ public final class AssignmentDriver {
   private final Term term;
   private final FailureDetector detector;
   private final LeaseExpiries leases;
-  private final PendingCommands book;
-  private final SlowOpenPolicy patience;
+  private final PendingCommands pending;
+  private final SlowOpenPolicy slowOpens;
   private final CommandDispatcher commands;
   private final OperationAdmission admission;
   private final Quarantine quarantine;
-  private final CrashCountReset probation;
+  private final CrashCountReset crashCounts;
   private final StalledFlushes flushes;
   private final PlacementQueue unplaced;
   private final Set<ShardId> resting = new HashSet<>();
@@ -51,20 +51,20 @@ public final class AssignmentDriver {
   public AssignmentDriver(
       Term term,
       FailureDetector detector,
-      PlacementGate muster,
+      PlacementGate gate,
       ReportedLoads loads,
       LeaseExpiries leases,
       WalSplitPlanner tails) {
     this.term = term;
     this.detector = detector;
     this.leases = leases;
-    this.book = new PendingCommands(loads);
-    this.patience = new SlowOpenPolicy(term, book, detector);
-    this.commands = new CommandDispatcher(term, book, leases, patience, tails);
+    this.pending = new PendingCommands(loads);
+    this.slowOpens = new SlowOpenPolicy(term, pending, detector);
+    this.commands = new CommandDispatcher(term, pending, leases, slowOpens, tails);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
-    this.probation = new CrashCountReset(term);
-    this.unplaced = new PlacementQueue(term, book, muster, loads, patience, quarantine);
+    this.crashCounts = new CrashCountReset(term);
+    this.unplaced = new PlacementQueue(term, pending, gate, loads, slowOpens, quarantine);
     this.flushes = new StalledFlushes(term);
   }
 
@@ -100,13 +100,13 @@ public final class AssignmentDriver {
     ClusterState state = transaction.state();
     admission
         .admit(state.shards().size())
-        .forEach(id -> book.follow(state.shard(id), term.nanos()));
+        .forEach(id -> pending.follow(state.shard(id), term.nanos()));
     commands.sendDue(transaction);
   }
 
   /** Does what was waiting for a server, or for time to pass. */
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    probation.clearDue(transaction);
+    crashCounts.clearDue(transaction);
     flushes.rollBackDue(transaction);
     unplaced.place(transaction);
     settle(transaction);
@@ -137,16 +137,16 @@ public final class AssignmentDriver {
     detector.setClosing(
         shard.id(), shard.phase() == Phase.CLOSING ? shard.server() : IncarnationId.NONE);
     if (admission.holdsBack(shard)) {
-      book.withdraw(shard.id());
+      pending.withdraw(shard.id());
     } else {
-      book.follow(shard, term.nanos());
+      pending.follow(shard, term.nanos());
     }
     quarantine.follow(shard);
-    probation.follow(shard);
+    crashCounts.follow(shard);
     flushes.follow(shard);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
-      patience.forget(shard.id());
+      slowOpens.forget(shard.id());
     }
     if (shard.phase() == Phase.RECOVERING || shard.assignment().formerLease().isZero()) {
       leases.forget(shard.id());
@@ -164,7 +164,7 @@ public final class AssignmentDriver {
 
   private boolean findServer(
       Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
-    int abandoned = patience.abandonedOpens(shard.id());
+    int abandoned = slowOpens.abandonedOpens(shard.id());
     if (abandoned > 0 && resting.add(shard.id())) {
       lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
       outwaitLease(transaction, shard);
@@ -223,13 +223,13 @@ public final class AssignmentDriver {
   }
 
   private void forget(ShardId shard) {
-    book.withdraw(shard);
+    pending.withdraw(shard);
     detector.setClosing(shard, IncarnationId.NONE);
     admission.forget(shard);
     quarantine.forget(shard);
-    probation.forget(shard);
+    crashCounts.forget(shard);
     flushes.forget(shard);
-    patience.forget(shard);
+    slowOpens.forget(shard);
     leases.forget(shard);
     resting.remove(shard);
     unplaced.remove(shard);

@@ -53,9 +53,9 @@ final class CommandDispatcher {
   private static final Duration BREATH = Duration.ofMillis(1);
 
   private final Term term;
-  private final PendingCommands book;
+  private final PendingCommands pending;
   private final LeaseExpiries leases;
-  private final SlowOpenPolicy patience;
+  private final SlowOpenPolicy slowOpens;
   private final WalSplitPlanner tails;
 
   /** A command as the core saw it. Nothing in it changes, so any thread may encode it. */
@@ -79,14 +79,14 @@ final class CommandDispatcher {
 
   CommandDispatcher(
       Term term,
-      PendingCommands book,
+      PendingCommands pending,
       LeaseExpiries leases,
-      SlowOpenPolicy patience,
+      SlowOpenPolicy slowOpens,
       WalSplitPlanner tails) {
     this.term = term;
-    this.book = book;
+    this.pending = pending;
     this.leases = leases;
-    this.patience = patience;
+    this.slowOpens = slowOpens;
     this.tails = tails;
   }
 
@@ -96,7 +96,7 @@ final class CommandDispatcher {
     var described = new HashMap<IncarnationId, DeadLog>();
     Function<IncarnationId, DeadLog> deadLogs =
         dead -> described.computeIfAbsent(dead, _ -> tails.describe(state, dead));
-    for (List<PendingCommand> batch : book.takeDue()) {
+    for (List<PendingCommand> batch : pending.takeDue()) {
       ServerState server = state.servers().get(batch.getFirst().need.server());
       CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, deadLogs);
       List<Due> commands = batch.stream().map(it -> due(state, it)).toList();
@@ -134,7 +134,7 @@ final class CommandDispatcher {
             .setTo(term.addressee(server))
             .setSteps(state.time().steps().count())
             .setOpensSettledBelow(
-                book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
+                pending.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
             .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())
             .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
     var tables = new LinkedHashSet<TableId>();
@@ -172,14 +172,14 @@ final class CommandDispatcher {
     var reasons = new LinkedHashMap<String, List<PendingCommand>>();
     for (int i = 0; i < batch.size(); i++) {
       PendingCommand order = batch.get(i);
-      if (!book.isCurrent(order)) {
+      if (!pending.isCurrent(order)) {
         continue;
       }
       if (results.size() != batch.size()) {
         failed.add(order);
         continue;
       }
-      patience.heard(order, reply.getProgress());
+      slowOpens.heard(order, reply.getProgress());
       switch (results.get(i).getState()) {
         case DONE -> done.add(order.need.shard());
         case WORKING -> {
@@ -230,15 +230,15 @@ final class CommandDispatcher {
       Transaction<ClusterState, ClusterChange, Effect> transaction, List<PendingCommand> orders) {
     var again = new ArrayList<PendingCommand>();
     var abandoned = new ArrayList<ShardId>();
-    for (PendingCommand order : orders.stream().filter(book::isCurrent).toList()) {
-      if (!patience.isHopeless(order)) {
+    for (PendingCommand order : orders.stream().filter(pending::isCurrent).toList()) {
+      if (!slowOpens.isHopeless(order)) {
         again.add(order);
       } else {
         abandoned.add(order.need.shard());
-        patience.abandon(order);
+        slowOpens.abandon(order);
       }
     }
-    book.sendAgain(again);
+    pending.sendAgain(again);
     sendDue(transaction);
     if (!abandoned.isEmpty()) {
       log.warn(

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.assignment;
 
+import io.refloat.coordinator.state.Assignment.Phase;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.assignment.PendingCommand.Kind;
@@ -25,6 +26,7 @@ final class PendingCommands {
   private final ReportedLoads loads;
   private final Map<ShardId, PendingCommand> current = new HashMap<>();
   private final Map<IncarnationId, TreeMap<Long, PendingCommand>> epochsOpening = new HashMap<>();
+  private final Map<IncarnationId, Long> quickestOpens = new HashMap<>();
   private final List<PendingCommand> due = new ArrayList<>();
 
   PendingCommands(ReportedLoads loads) {
@@ -37,6 +39,9 @@ final class PendingCommands {
     PendingCommand old = current.get(shard.id());
     if (old != null && need.isPresent() && old.need.equals(need.get())) {
       return;
+    }
+    if (old != null && old.need.kind() == Kind.OPEN && shard.phase() == Phase.OPEN) {
+      quickestOpens.merge(old.need.server(), nowNanos - old.givenNanos, Math::min);
     }
     withdraw(shard.id());
     if (need.isEmpty()) {
@@ -61,6 +66,7 @@ final class PendingCommands {
       epochs.remove(order.need.epoch().value());
       if (epochs.isEmpty()) {
         epochsOpening.remove(server);
+ quickestOpens.remove(server);
       }
       loads.addReplay(server, -order.bytesToReplay);
     }
@@ -83,6 +89,12 @@ final class PendingCommands {
   Collection<PendingCommand> opensOn(IncarnationId server) {
     TreeMap<Long, PendingCommand> epochs = epochsOpening.get(server);
     return epochs == null ? List.of() : epochs.values();
+  }
+
+  /** What its quickest open took, if one has ended since it last had none to do. */
+  OptionalLong quickestOpenNanos(IncarnationId server) {
+    Long nanos = quickestOpens.get(server);
+    return nanos == null ? OptionalLong.empty() : OptionalLong.of(nanos);
   }
 
   /** The lowest epoch that the server is still to open, if any. */

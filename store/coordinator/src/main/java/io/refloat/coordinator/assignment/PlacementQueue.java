@@ -31,41 +31,35 @@ import org.slf4j.LoggerFactory;
 
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
 final class PlacementQueue {
-  private static final Logger log = LoggerFactory.getLogger(PlacementQueue.class);
-
-  /** A server replays so many long logs at once, and work that has begun is not thrown away. */
-  private static final int OPENS_UNDER_WAY = 4;
-
   private final Term term;
-  private final PendingCommands book;
-  private final PlacementGate muster;
+  private final PendingCommands pending;
+  private final PlacementGate gate;
   private final ReportedLoads loads;
-  private final SlowOpenPolicy patience;
+  private final SlowOpenPolicy slowOpens;
   private final Quarantine quarantine;
   private final HeirPlanner planner;
+  private final OpenSharing sharing;
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
-
-  /** Taken from a server that had too many, and not to be given back to it. */
-  private final Set<ShardId> shared = new HashSet<>();
 
   private boolean placedThisTurn;
 
   PlacementQueue(
       Term term,
-      PendingCommands book,
-      PlacementGate muster,
+      PendingCommands pending,
+      PlacementGate gate,
       ReportedLoads loads,
-      SlowOpenPolicy patience,
+      SlowOpenPolicy slowOpens,
       Quarantine quarantine) {
     this.term = term;
-    this.book = book;
-    this.muster = muster;
+    this.pending = pending;
+    this.gate = gate;
     this.loads = loads;
-    this.patience = patience;
+    this.slowOpens = slowOpens;
     this.quarantine = quarantine;
     planner = new HeirPlanner(term, loads);
+    sharing = new OpenSharing(term, pending, slowOpens);
   }
 
   void add(ShardId shard) {
@@ -97,35 +91,41 @@ final class PlacementQueue {
   /** Places the shards that have been waiting for a server, if there is one now. */
   void place(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
-    List<ServerState> candidates = muster.candidates(state, term.nanos());
+    List<ServerState> candidates = gate.candidates(state, term.nanos());
     List<ServerState> present = withoutDrained(state, candidates);
     List<ServerState> servers = quarantine.reserveAmong(state, present);
     quarantine.advance(transaction, present);
-    shareOpens(transaction, servers);
+    sharing.closeExcess(transaction, servers);
     if (servers.isEmpty() || unplaced.isEmpty()) {
       return;
     }
 
     var urgent = new ArrayList<ShardState>();
     var retried = new ArrayList<ShardState>();
+    var shared = new ArrayList<ShardState>();
     var ofNewTables = new ArrayList<ShardState>();
     Map<ShardId, Long> waited = unplaced;
     unplaced = new LinkedHashMap<>();
     waited.forEach(
         (id, since) -> {
           ShardState shard = state.shard(id);
-          if (patience.abandonedOpens(id) > 0) {
+          if (slowOpens.abandonedOpens(id) > 0) {
             retried.add(shard);
-          } else {
+          } else if (slowOpens.wasTakenAway(id)) {
+ shared.add(shard);
+ } else {
             (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
           }
         });
     assign(transaction, plan(state, assignPlanned(transaction, urgent, servers), servers));
+    if (!shared.isEmpty()) {
+      assign(transaction, plan(state, shared, avoiding(servers, OpenSharing.hasItsShare(state, servers))));
+    }
     if (!retried.isEmpty()) {
       List<ServerState> next = withoutStragglers(withDrained(servers, candidates, present));
       assign(transaction, plan(state, retried, next));
       // Once all have failed, each gets another turn, or the two lightest would have every one.
-      next.forEach(server -> patience.tryAgain(server.incarnation()));
+      next.forEach(server -> slowOpens.tryAgain(server.incarnation()));
     }
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
   }
@@ -149,7 +149,7 @@ final class PlacementQueue {
             .toList();
     int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
     // After the loss of most servers, more will probably be back by then.
-    if (2 * online < state.shards().size() || muster.candidates(state, term.nanos()).isEmpty()) {
+    if (2 * online < state.shards().size() || gate.candidates(state, term.nanos()).isEmpty()) {
       return;
     }
     planner.plan(transaction, lost, survivors);
@@ -174,60 +174,6 @@ final class PlacementQueue {
     return rest;
   }
 
-  /**
-   * The first servers to be back after a power cut get every shard, since nobody knows whether more
-   * will come. So while one with room is idle, none that has far more than its share goes on
-   * opening. The end of its queue is closed, and placed afresh. That is nobody's failure.
-   */
-  private void shareOpens(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, List<ServerState> servers) {
-    if (book.serversOpening() == 0 || servers.isEmpty()) {
-      shared.clear();
-      return;
-    }
-    ClusterState state = transaction.state();
-    int share = Math.ceilDiv(state.shards().size(), servers.size());
-    if (servers.stream()
-        .noneMatch(it -> isIdle(it) && state.shardsOn(it.incarnation()).size() < share)) {
-      return;
-    }
-    long grace = term.timeouts().openGrace().toNanos();
-    for (ServerState server : state.servers().latest()) {
-      Collection<PendingCommand> opens = book.opensOn(server.incarnation());
-      int surplus = state.shardsOn(server.incarnation()).size() - share;
-      if (surplus <= share / 2) {
-        continue;
-      }
-      List<ShardId> excess =
-          opens.stream()
-              .skip(Math.max(opens.size() - surplus, OPENS_UNDER_WAY))
-              .takeWhile(open -> term.nanos() - open.givenNanos > grace)
-              .map(open -> open.need.shard())
-              .filter(id -> state.findShard(id).filter(it -> isPlainOpen(it, server)).isPresent())
-              .toList();
-      if (!excess.isEmpty()) {
-        log.info(
-            "Taking {} shards that {} has yet to open, since others are idle",
-            excess.size(),
-            server);
-        shared.addAll(excess);
-        transaction.change(new ClusterChange.ShardsAdvanced(ClusterChange.Advance.CLOSING, excess));
-      }
-    }
-  }
-
-  private boolean isIdle(ServerState server) {
-    IncarnationId id = server.incarnation();
-    return book.opensOn(id).isEmpty() && !patience.hasGivenUpOn(id) && !patience.creeps(id);
-  }
-
-  /** The book may not yet have followed the latest change. */
-  private static boolean isPlainOpen(ShardState shard, ServerState server) {
-    return shard.phase() == Phase.OPENING
-        && shard.server().equals(server.incarnation())
-        && !shard.isQuarantined();
-  }
-
   /** Nobody can use a table that is being created. By this time a late server is back, or dead. */
   private boolean canWait(ClusterState state, ShardState shard, long sinceNanos) {
     return state.table(shard.table()).stage() == TableState.Stage.CREATING
@@ -244,7 +190,7 @@ final class PlacementQueue {
   /** It is also better than those that have all failed to open a shard, as full ones do. */
   private List<ServerState> withDrained(
       List<ServerState> servers, List<ServerState> all, List<ServerState> undrained) {
-    if (!servers.stream().allMatch(it -> patience.hasGivenUpOn(it.incarnation()))) {
+    if (!servers.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()))) {
       return servers;
     }
     var more = new ArrayList<>(servers);
@@ -260,8 +206,8 @@ final class PlacementQueue {
    * the worst, since a shard that cannot open anywhere is soon taken from all the rest.
    */
   private List<ServerState> withoutStragglers(List<ServerState> servers) {
-    List<ServerState> quick = avoiding(servers, it -> patience.creeps(it.incarnation()));
-    return avoiding(quick, it -> patience.hasGivenUpOn(it.incarnation()));
+    List<ServerState> quick = avoiding(servers, it -> slowOpens.creeps(it.incarnation()));
+    return avoiding(quick, it -> slowOpens.hasGivenUpOn(it.incarnation()));
   }
 
   /** The other servers, or all if there is no other. */
@@ -310,7 +256,7 @@ final class PlacementQueue {
     return shards.isEmpty()
         ? Map.of()
         : new ShardPlacement(state, loads, servers)
-            .place(shards, it -> patience.abandonedOpens(it.id()) > 0 || shared.contains(it.id()));
+            .place(shards, it -> slowOpens.wasTakenAway(it.id()));
   }
 
   private static void assign(

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If most heirs creep, none is a straggler. Either the work is slow everywhere, and must not be
  * begun again, or the few that have finished could do it. One shard, the <em>scout</em>, is moved
  * to find out which.
+ *
+ * <p>Whatever the reason, the next server first gets all the time that was thrown away before its
+ * own counts. So each try is at least twice as long as the last.
  */
 final class SlowOpenPolicy {
   private static final int OPEN_FAILURES = 3;
@@ -30,13 +33,14 @@ final class SlowOpenPolicy {
   /** Peers with little to do show nothing of how fast a server can be. Any is faster than this. */
   private static final long LEAST_USUAL_BYTES_PER_SECOND = 3 << 20;
 
-  private static final int MOST_DOUBLINGS = 10;
+  
 
   private final Environment environment;
   private final Timeouts timeouts;
-  private final PendingCommands book;
+  private final PendingCommands pending;
   private final FailureDetector detector;
   private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
+  private final Map<ShardId, Long> wastedNanos = new HashMap<>();
   private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   private final Map<IncarnationId, Effort> efforts = new HashMap<>();
 
@@ -56,10 +60,10 @@ final class SlowOpenPolicy {
     }
   }
 
-  SlowOpenPolicy(Term term, PendingCommands book, FailureDetector detector) {
+  SlowOpenPolicy(Term term, PendingCommands pending, FailureDetector detector) {
     this.environment = term.environment();
     this.timeouts = term.timeouts();
-    this.book = book;
+    this.pending = pending;
     this.detector = detector;
   }
 
@@ -85,7 +89,24 @@ final class SlowOpenPolicy {
         && effort.bytesPerSecond() < LEAST_USUAL_BYTES_PER_SECOND;
   }
 
+  /** Whether an open of the shard has been cut short since it last served. */
+  boolean wasTakenAway(ShardId shard) {
+    return wastedNanos.containsKey(shard);
+  }
+
+  /** Notes that the work on an open is thrown away. */
+  void takeAway(PendingCommand open) {
+    wastedNanos.merge(open.need.shard(), environment.nanos() - open.sinceNanos, Long::sum);
+  }
+
+  /** How much of the time that an open has taken may be held against its server. */
+  long nanosCounted(PendingCommand open) {
+    return environment.nanos() - open.sinceNanos - wastedOn(open);
+  }
+
+  /** Takes an open away as its server's failure. */
   void abandon(PendingCommand open) {
+    takeAway(open);
     abandonedOpens.merge(open.need.shard(), 1, Integer::sum);
     gaveUpOn.add(open.need.server());
   }
@@ -96,6 +117,7 @@ final class SlowOpenPolicy {
 
   void forget(ShardId shard) {
     abandonedOpens.remove(shard);
+ wastedNanos.remove(shard);
     if (shard.equals(scout)) {
       scout = null;
       scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
@@ -103,7 +125,7 @@ final class SlowOpenPolicy {
     if (abandonedOpens.isEmpty()) {
       gaveUpOn.clear();
     }
-    if (book.serversOpening() == 0) {
+    if (pending.serversOpening() == 0) {
       scoutWasQuick = false;
       if (abandonedOpens.isEmpty()) {
         efforts.clear();
@@ -128,7 +150,7 @@ final class SlowOpenPolicy {
   }
 
   /** A flush only holds up its own operation, and the detector judges a close. */
-  boolean isHopeless(PendingCommand order) {
+  boolean isHopeless(PendingCommand order) { 
     if (!detector.canBlameServers()) {
       order.sinceNanos = environment.nanos();
       order.advancedNanos = order.sinceNanos;
@@ -149,12 +171,12 @@ final class SlowOpenPolicy {
   /** Says yes for the scout, and for all the rest once that has opened quickly. */
   private boolean leavesCreepingHeir(PendingCommand open) {
     long now = environment.nanos();
-    long taken = (now - open.sinceNanos) >> doublings(open);
+    long taken = nanosCounted(open);
     long needed = (long) (open.bytesDone() * 1e9 / LEAST_USUAL_BYTES_PER_SECOND);
     Duration patience = timeouts.giveUp().multipliedBy(2);
     if (scout != null
         || !new StragglerRule(patience).isLate(taken, needed)
-        || (!scoutWasQuick && book.serversOpening() >= detector.liveServers())) {
+        || (!scoutWasQuick && pending.serversOpening() >= detector.liveServers())) {
       return false;
     }
     if (!scoutWasQuick) {
@@ -164,16 +186,13 @@ final class SlowOpenPolicy {
     return true;
   }
 
-  private int doublings(PendingCommand open) {
-    return Math.min(abandonedOpens(open.need.shard()), MOST_DOUBLINGS);
+  private long wastedOn(PendingCommand open) {
+    return wastedNanos.getOrDefault(open.need.shard(), 0L);
   }
 
-  /** Each server gets twice as long as the last, in case the shard simply takes that long. */
   private boolean isOverdue(PendingCommand open) {
-    int doublings = doublings(open);
-    long now = environment.nanos();
-    long taken = (now - open.sinceNanos) >> doublings;
-    long still = (now - open.advancedNanos) >> doublings;
+    long taken = nanosCounted(open);
+    long still = environment.nanos() - open.advancedNanos - wastedOn(open);
     long grace = (long) (timeouts.openGrace().toNanos() * detector.slowdown());
     var stragglers = new StragglerRule(Duration.ofNanos(grace));
     return still > timeouts.open().toNanos()
