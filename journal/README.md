@@ -211,7 +211,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 |---|---|---|
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
-| C35 | [A drained server gets shards that every other server has failed to open](bug-drained-server-gets-shards-that-others-fail-to-open.md) | open |
+| C35 | [A drained server gets shards that every other server has failed to open](bug-drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md) | open |
 | C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | fixed |
 | C48 | [A monotonic clock that runs at many times its rate expires cells early](bug-very-fast-clock-is-believed.md) | open |

@@ -1,28 +1,37 @@
 # A drained server gets shards that every other server has failed to open
 
-Id: C35. Status: open.
+Id: C35. Status: fixed as far as both promises can be kept.
 
 Found by: a developer, by reading; then shown in the simulation.
 
-## What a user sees
+## What a user saw
 
-A drain has completed, and the server is promised no shards while there is another. If every other server then fails to open a shard, as a full one does, the drained server gets it.
-An operator who now stops that server takes such shards offline until they are recovered. Nothing is lost. So look at `refloat status` just before stopping a drained server.
+A drain had completed, and the server was promised no shards while there is another. If every other server then failed to open a shard, for only a fifth of a second, the drained server got it.
+So it did if the others were merely a second late. An operator who now stopped that server took those shards offline until they were recovered. Nothing was lost.
 
-## The cause
+It came from [the fix for C40](bug-drain-into-a-full-server-took-shards-offline.md), which asks drained servers once all others have failed.
 
-It comes from [the fix for C40](bug-drain-into-a-full-server-took-shards-offline.md). `PlacementQueue.withDrained` asks drained servers once all others have failed, whether or not their drains have completed.
+## The fix
 
-## Why it is open
+Two promises meet here: no shards for a drained server, and no shard offline for 60 s. We had left the bug open because no code can keep both in every case.
+But both can be kept through any trouble that passes in time. `DrainedServers` now gives a shard to a server whose drain has completed only in these cases:
 
-Two promises meet here, and no code can keep both. Let the drained server be the only one that can open a shard, for over a minute. If it gets the shard, the drain's promise is broken.
-If it does not, the shard is offline for over 60 s and until a human acts, which the brief forbids. The brief wins.
+| every other server | the drained one gets the shard |
+|---|---|
+| is dead | at once |
+| says that its heap holds no more shards | at once, since waiting cannot help |
+| has been unresponsive for 10 s | then |
+| has failed to open shards for some other reason | when the shard has been failing for 30 s. It serves within 45 s |
 
-The second choice is how the code was before C40 was fixed: a tester saw 180 shards closed after 73 s, beside a server that could have served them. To ask only servers whose drain is still under way would bring that back for every drain that has completed.
-To wait half a minute before asking would pass the test below and cure nothing: the same shards would arrive later, after being offline for that long, and nearer to the moment at which the operator stops the server.
+A server whose drain is still under way gets such shards at once, as before.
 
-The drained server is emptied again by itself once another can take the shards (`Drainer`).
+**The cost.** If only the drained server can open a shard, and the others are not full, that shard is now offline for over 30 s where it used to be back in one.
 
-## The test
+## What is left
 
-`DrainTest.aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen`, expected to fail.
+In the four cases above the drained server has shards, and is emptied again by itself once another can take them. To keep them from it would leave them offline until a human acts, which the brief forbids.
+
+## Tests
+
+All are in `DrainTest`. `aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen` failed before the fix. It looks for 30 s, so it says nothing about the time after that.
+`noShardStaysOfflineForAMinuteBesideADrainedServerThatCanOpenIt` shows that side, and `aDrainedServerGetsNoOrphansWhileTheOnlyOtherIsLateForAMoment` the late server.

@@ -1,5 +1,7 @@
 package io.refloat.coordinator;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.refloat.coordinator.world.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,7 +110,7 @@ class DrainTest {
   }
 
   @Test
-  @KnownBug(id = "C35", failsWith = "[shards on the drained one]")
+  
   void aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen() {
     SimulatedCluster.run(
         1,
@@ -124,6 +126,48 @@ class DrainTest {
             assertThat(cluster.shardCounts().getFirst()).as("shards on the drained one").isZero();
           }
           cluster.servers.get(1).standIn().failing = _ -> false;
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true, 2", "3, false, 45", "8, false, 45"})
+  void noShardStaysOfflineForAMinuteBesideADrainedServerThatCanOpenIt(
+      int servers, boolean othersAreFull, int seconds) {
+    SimulatedCluster.run(
+        1,
+        1,
+        servers,
+        cluster -> {
+          cluster.complete(Ask.balancing(false)); cluster.complete(Ask.drain("s0")); for (SimulatedServer other : cluster.servers.subList(1, servers)) {
+            other.standIn().failing = ShardCommand::hasOpen;
+            other.standIn().isFull = othersAreFull;
+          }
+          cluster.servers.getLast().node.kill();
+
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(seconds));
+          for (SimulatedServer other : cluster.servers) {
+            other.standIn().failing = _ -> false;
+            other.standIn().isFull = false; }
+ cluster.await("it is empty again", () -> cluster.shardCounts().getFirst() == 0);
+        });
+  }
+
+  @Test
+  void aDrainedServerGetsNoOrphansWhileTheOnlyOtherIsLateForAMoment() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(Ask.drain("s0"));
+          cluster.servers.get(1).node.pause();
+          cluster.sleep(Duration.ofMillis(1_200));
+          cluster.servers.get(2).node.kill();
+          cluster.sleep(Duration.ofMillis(300));
+          assertThat(cluster.shardCounts().getFirst()).isZero();
+
+          cluster.servers.get(1).node.resume();
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(1));
         });
   }
 

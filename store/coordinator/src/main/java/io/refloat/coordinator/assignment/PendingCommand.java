@@ -74,7 +74,8 @@ final class PendingCommand {
   /** Whether the server's last word was that it is working on it. */
   boolean begun;
 
-  int calls;
+  boolean foundServerFull;
+ int calls;
   int failures;
 
   PendingCommand(Need need, ShardState shard, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.assignment;
 
+import java.util.TreeMap;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.placement.PlacementGate;
@@ -38,7 +39,7 @@ final class PlacementQueue {
   private final SlowOpenPolicy slowOpens;
   private final Quarantine quarantine;
   private final HeirPlanner planner;
-  private final OpenSharing sharing;
+  private final OpenSharing sharing; private final DrainedServers drained;
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
@@ -59,7 +60,7 @@ final class PlacementQueue {
     this.slowOpens = slowOpens;
     this.quarantine = quarantine;
     planner = new HeirPlanner(term, loads);
-    sharing = new OpenSharing(term, pending, slowOpens);
+    drained = new DrainedServers(term, slowOpens); sharing = new OpenSharing(term, pending, slowOpens);
   }
 
   void add(ShardId shard) {
@@ -92,7 +93,7 @@ final class PlacementQueue {
   void place(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
     List<ServerState> candidates = gate.candidates(state, term.nanos());
-    List<ServerState> present = withoutDrained(state, candidates);
+    List<ServerState> present = drained.leaveOut(state, candidates);
     List<ServerState> servers = quarantine.reserveAmong(state, present);
     quarantine.advance(transaction, present);
     sharing.closeExcess(transaction, servers);
@@ -122,12 +123,35 @@ final class PlacementQueue {
       assign(transaction, plan(state, shared, avoiding(servers, OpenSharing.hasItsShare(state, servers))));
     }
     if (!retried.isEmpty()) {
-      List<ServerState> next = withoutStragglers(withDrained(servers, candidates, present));
-      assign(transaction, plan(state, retried, next));
-      // Once all have failed, each gets another turn, or the two lightest would have every one.
-      next.forEach(server -> slowOpens.tryAgain(server.incarnation()));
+      retry(transaction, retried, servers, candidates);
     }
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
+  }
+
+  /** Places shards that some server has failed to open. */
+  private void retry(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<ShardState> shards,
+      List<ServerState> servers,
+      List<ServerState> responsive) {
+    ClusterState state = transaction.state();
+    Set<ServerState> usual = Set.copyOf(servers);
+    List<ServerState> spare =
+        responsive.stream()
+            .filter(it -> !usual.contains(it) && !quarantine.isHost(it.incarnation()))
+            .toList();
+    var asked = new HashSet<ServerState>();
+    shards.stream()
+        .collect(Collectors.groupingBy(drained::isOverdue, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (isOverdue, group) -> {
+              List<ServerState> next =
+                  withoutStragglers(drained.nextToTry(transaction, servers, spare, isOverdue));
+              assign(transaction, plan(state, group, next));
+              asked.addAll(next);
+            });
+    // Once all have failed, each gets another turn, or the two lightest would have every one.
+    asked.forEach(server -> slowOpens.tryAgain(server.incarnation()));
   }
 
   /** Has heirs read ahead for the shards of these servers, which are or may be dead. */
@@ -178,27 +202,6 @@ final class PlacementQueue {
   private boolean canWait(ClusterState state, ShardState shard, long sinceNanos) {
     return state.table(shard.table()).stage() == TableState.Stage.CREATING
         && term.environment().since(sinceNanos).compareTo(term.timeouts().openGrace()) < 0;
-  }
-
-  /** A drained server is better than none. It is emptied again when another has come. */
-  private static List<ServerState> withoutDrained(ClusterState state, List<ServerState> servers) {
-    return state.directives().drains().isEmpty()
-        ? servers
-        : avoiding(servers, it -> state.directives().isDrained(it.name()));
-  }
-
-  /** It is also better than those that have all failed to open a shard, as full ones do. */
-  private List<ServerState> withDrained(
-      List<ServerState> servers, List<ServerState> all, List<ServerState> undrained) {
-    if (!servers.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()))) {
-      return servers;
-    }
-    var more = new ArrayList<>(servers);
-    Set<ServerState> known = Set.copyOf(undrained);
-    all.stream()
-        .filter(it -> !known.contains(it) && !quarantine.isHost(it.incarnation()))
-        .forEach(more::add);
-    return more;
   }
 
   /**

@@ -39,16 +39,19 @@ final class SlowOpenPolicy {
   private final Timeouts timeouts;
   private final PendingCommands pending;
   private final FailureDetector detector;
-  private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
-  private final Map<ShardId, Long> wastedNanos = new HashMap<>();
-  private final Set<IncarnationId> gaveUpOn = new HashSet<>();
+  private final Map<ShardId, Failures> failures = new HashMap<>();
+private final Map<ShardId, Long> wastedNanos = new HashMap<>();
+private final Set<IncarnationId> full = new HashSet<>();
+private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   private final Map<IncarnationId, Effort> efforts = new HashMap<>();
 
   private @Nullable ShardId scout;
   private long scoutLeftNanos;
   private boolean scoutWasQuick;
 
-  /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
+  private record Failures(int count, long sinceNanos) {}
+
+/** A server's longest open of late, ended or not, and all that the server did meanwhile. */
   private record Effort(long nanos, long bytes, long atNanos) {
     /** A slow open is remembered for as long again as it took. */
     boolean reaches(long thenNanos) {
@@ -69,7 +72,19 @@ final class SlowOpenPolicy {
 
   /** How many servers in a row have failed to open the shard. */
   int abandonedOpens(ShardId shard) {
-    return abandonedOpens.getOrDefault(shard, 0);
+    Failures known = failures.get(shard);
+    return known == null ? 0 : known.count();
+  }
+
+  /** The time since the first of those was given it. */
+  Duration failingFor(ShardId shard) {
+    Failures known = failures.get(shard);
+    return known == null ? Duration.ZERO : environment.since(known.sinceNanos());
+  }
+
+  /** Whether it had no room when a shard was last taken from it. */
+  boolean isFull(IncarnationId server) {
+    return full.contains(server);
   }
 
   /**
@@ -107,8 +122,9 @@ final class SlowOpenPolicy {
   /** Takes an open away as its server's failure. */
   void abandon(PendingCommand open) {
     takeAway(open);
-    abandonedOpens.merge(open.need.shard(), 1, Integer::sum);
-    gaveUpOn.add(open.need.server());
+    failures.merge(open.need.shard(), new Failures(1, open.givenNanos), (old, _) -> new Failures(old.count() + 1, old.sinceNanos()));
+ gaveUpOn.add(open.need.server());
+ if (open.foundServerFull) { full.add(open.need.server()); } else { full.remove(open.need.server()); }
   }
 
   void tryAgain(IncarnationId server) {
@@ -116,18 +132,18 @@ final class SlowOpenPolicy {
   }
 
   void forget(ShardId shard) {
-    abandonedOpens.remove(shard);
+    failures.remove(shard);
  wastedNanos.remove(shard);
     if (shard.equals(scout)) {
       scout = null;
       scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
     }
-    if (abandonedOpens.isEmpty()) {
-      gaveUpOn.clear();
+    if (failures.isEmpty()) {
+      gaveUpOn.clear(); full.clear();
     }
     if (pending.serversOpening() == 0) {
       scoutWasQuick = false;
-      if (abandonedOpens.isEmpty()) {
+      if (failures.isEmpty()) {
         efforts.clear();
       }
     }

@@ -35,7 +35,10 @@ public final class StandIn {
   /** Commands that fail here. */
   public Predicate<ShardCommand> failing = _ -> false;
 
-  /** Until when, on the world's clock, its opens are held up. */
+  /** Whether it says that it has no room, and so opens nothing. */
+ public boolean isFull;
+
+/** Until when, on the world's clock, its opens are held up. */
   public Duration opensHeldUntil = Duration.ZERO;
 
   /** How long each open takes. They are done one after another. */
@@ -87,7 +90,7 @@ public final class StandIn {
     request
         .getCommandsList()
         .forEach(each -> reply.addResultsBuilder().setState(obey(each, request)));
-    return reply.build();
+    return reply.setIsFull(isFull).build();
   }
 
   /** Tries a write on each shard that it serves. */
@@ -132,8 +135,7 @@ public final class StandIn {
     long epoch = command.getEpoch();
     boolean refusedOpen =
         command.hasOpen()
-            && (closedEpochs.contains(epoch)
-                || (epoch < opensSettledBelow && !byEpoch.containsKey(epoch)));
+            && (isFull || closedEpochs.contains(epoch) || (epoch < opensSettledBelow && !byEpoch.containsKey(epoch)));
     boolean unknown =
         command.hasInquiry() && (closedEpochs.contains(epoch) || !byEpoch.containsKey(epoch));
     if (refusedOpen || unknown || failing.test(command) || !canLog()) {

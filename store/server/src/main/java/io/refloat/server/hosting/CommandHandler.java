@@ -66,7 +66,7 @@ public final class CommandHandler {
         CommandReply.newBuilder()
             .setTimeIsStale(request.getSchemasList().stream().anyMatch(schemas::awaitsTime))
             .setNowMicros(host.clock().expiry().micros())
-            .setSteps(steps)
+            .setSteps(steps).setIsFull(isFull())
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
@@ -78,7 +78,9 @@ public final class CommandHandler {
     return reply.build();
   }
 
-  private boolean endsWithin(CompletableFuture<?> work, Duration wait)
+  private boolean isFull() { return shards.all().size() >= mostShards; }
+
+ private boolean endsWithin(CompletableFuture<?> work, Duration wait)
       throws InterruptedException, ExecutionException {
     try {
       environment.await(work, wait);
@@ -121,7 +123,7 @@ public final class CommandHandler {
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
     }
-    if (present == null && shards.all().size() >= mostShards) {
+    if (present == null && isFull()) {
       return failed("this server's heap holds no more than " + mostShards + " shards");
     }
     if (awaitsTime) {
