@@ -1,13 +1,11 @@
 package io.refloat.coordinator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.refloat.coordinator.world.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.refloat.knownbug.KnownBug;
+import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainTest {
@@ -110,7 +109,6 @@ class DrainTest {
   }
 
   @Test
-  
   void aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen() {
     SimulatedCluster.run(
         1,
@@ -138,7 +136,9 @@ class DrainTest {
         1,
         servers,
         cluster -> {
-          cluster.complete(Ask.balancing(false)); cluster.complete(Ask.drain("s0")); for (SimulatedServer other : cluster.servers.subList(1, servers)) {
+          cluster.complete(Ask.balancing(false));
+          cluster.complete(Ask.drain("s0"));
+          for (SimulatedServer other : cluster.servers.subList(1, servers)) {
             other.standIn().failing = ShardCommand::hasOpen;
             other.standIn().isFull = othersAreFull;
           }
@@ -147,8 +147,9 @@ class DrainTest {
           assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(seconds));
           for (SimulatedServer other : cluster.servers) {
             other.standIn().failing = _ -> false;
-            other.standIn().isFull = false; }
- cluster.await("it is empty again", () -> cluster.shardCounts().getFirst() == 0);
+            other.standIn().isFull = false;
+          }
+          cluster.await("it is empty again", () -> cluster.shardCounts().getFirst() == 0);
         });
   }
 

@@ -1,10 +1,10 @@
 package io.refloat.coordinator;
 
-import java.util.function.Consumer;
-import io.refloat.coordinator.world.StandIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.coordinator.world.StandIn;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,7 +103,8 @@ class LateServersTest {
           cluster.complete(Ask.create("u", SPLITS));
           cluster.servers.forEach(server -> server.node.kill());
           cluster.restartCoordinator(0);
-          cluster.restartServer(0); cluster.servers.getFirst().onJoining = first;
+          cluster.restartServer(0);
+          cluster.servers.getFirst().onJoining = first;
           cluster.sleep(HEAD_START);
           assertThat(cluster.shardCounts().getFirst()).isEqualTo(150);
           script.run(cluster);
@@ -113,12 +114,12 @@ class LateServersTest {
   private static void restart(SimulatedCluster cluster, int server, Duration eachOpen) {
     cluster.restartServer(server);
     cluster.servers.get(server).onJoining = openingInTurn(eachOpen);
-}
+  }
 
- private static Consumer<StandIn> openingInTurn(Duration eachOpen) { return 
-        it -> {
-          it.eachOpenTakes = eachOpen;
-          it.bytesPerSecond = 80 << 20;
-        };
+  private static Consumer<StandIn> openingInTurn(Duration eachOpen) {
+    return it -> {
+      it.eachOpenTakes = eachOpen;
+      it.bytesPerSecond = 80 << 20;
+    };
   }
 }

@@ -188,7 +188,8 @@ final class CommandDispatcher {
         }
         case FAILED, UNRECOGNIZED -> {
           order.begun = false;
-          order.failures++; order.foundServerFull = reply.getIsFull();
+          order.failures++;
+          order.foundServerFull = reply.getIsFull();
           failed.add(order);
           reasons.computeIfAbsent(results.get(i).getMessage(), _ -> new ArrayList<>()).add(order);
         }

@@ -1,15 +1,16 @@
 package io.refloat.coordinator.assignment;
 
-import io.refloat.procedure.ProcedureId;
-import java.util.List;
-import io.refloat.coordinator.state.ShardState;
-import io.refloat.procedure.View;
-import io.refloat.coordinator.state.ServerState;
-import java.time.Duration;
-import java.util.stream.Stream;
 import io.refloat.coordinator.core.Term;
-import java.util.function.Predicate;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.View;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /**
  * Says when a drained server must take shards after all. It is promised none, but no shard may stay
  * offline for a minute beside a server that could open it. It is emptied again by itself.
@@ -51,12 +52,17 @@ final class DrainedServers {
   }
 
   /**
-   * Whom to try next. Drained servers get their turn once all {@code others} have failed. One whose drain has completed may be
-   * about to be stopped, so it is spared for as long as another try elsewhere may do.
+   * Whom to try next. Drained servers get their turn once all {@code others} have failed. One whose
+   * drain has completed may be about to be stopped, so it is spared for as long as another try
+   * elsewhere may do.
    */
   List<ServerState> nextToTry(
-      View<ClusterState> view, List<ServerState> others, List<ServerState> drained, boolean isOverdue) {
-    boolean allHaveFailed = others.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()));
+      View<ClusterState> view,
+      List<ServerState> others,
+      List<ServerState> drained,
+      boolean isOverdue) {
+    boolean allHaveFailed =
+        others.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()));
     if (allHaveFailed) {
       allOthersFailedNanos = term.nanos();
     } else if (!isOverdue || !isWithin(remembered(), allOthersFailedNanos)) {
@@ -64,13 +70,14 @@ final class DrainedServers {
     }
     boolean sparesNone =
         isOverdue || others.stream().allMatch(it -> slowOpens.isFull(it.incarnation()));
-    List<ServerState> added = drained.stream().filter(it -> sparesNone || isStillDraining(view, it)).toList();
+    List<ServerState> added =
+        drained.stream().filter(it -> sparesNone || isStillDraining(view, it)).toList();
     return added.stream().allMatch(it -> slowOpens.hasGivenUpOn(it.incarnation()))
         ? Stream.concat(others.stream(), added.stream()).toList()
         : added;
   }
 
-private static boolean isStillDraining(View<ClusterState> view, ServerState server) {
+  private static boolean isStillDraining(View<ClusterState> view, ServerState server) {
     return view.state()
         .directives()
         .drainOf(server.name())

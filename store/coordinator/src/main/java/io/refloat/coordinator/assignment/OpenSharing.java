@@ -1,19 +1,20 @@
 package io.refloat.coordinator.assignment;
 
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.core.Term;
-import java.util.function.Predicate;
-import org.slf4j.LoggerFactory;
 import io.refloat.coordinator.state.Assignment.Phase;
-import org.slf4j.Logger;
 import io.refloat.coordinator.state.ClusterChange;
-import java.util.List;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
 import io.refloat.procedure.Transaction;
 import java.util.Collection;
-import io.refloat.coordinator.state.IncarnationId;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The first servers to be back after a power cut get every shard, since nobody knows whether more
  * will come. So while one with room is idle, one that has far more than its share gives up the end
@@ -37,7 +38,7 @@ record OpenSharing(Term term, PendingCommands pending, SlowOpenPolicy slowOpens)
   void closeExcess(
       Transaction<ClusterState, ClusterChange, Effect> transaction, List<ServerState> servers) {
     ClusterState state = transaction.state();
-    if ( pending.serversOpening() == 0
+    if (pending.serversOpening() == 0
         || servers.isEmpty()
         || servers.stream().filter(this::isIdle).allMatch(hasItsShare(state, servers))) {
       return;
@@ -47,11 +48,14 @@ record OpenSharing(Term term, PendingCommands pending, SlowOpenPolicy slowOpens)
       List<PendingCommand> excess = excessOn(server.incarnation(), share, state);
       if (!excess.isEmpty()) {
         log.info(
-            "Taking {} shards that {} has yet to open, since others are idle", excess.size(), server);
+            "Taking {} shards that {} has yet to open, since others are idle",
+            excess.size(),
+            server);
         excess.forEach(slowOpens::takeAway);
         transaction.change(
             new ClusterChange.ShardsAdvanced(
-                ClusterChange.Advance.CLOSING, excess.stream().map(it -> it.need.shard()).toList()));
+                ClusterChange.Advance.CLOSING,
+                excess.stream().map(it -> it.need.shard()).toList()));
       }
     }
   }

@@ -75,7 +75,7 @@ final class PendingCommand {
   boolean begun;
 
   boolean foundServerFull;
- int calls;
+  int calls;
   int failures;
 
   PendingCommand(Need need, ShardState shard, long nowNanos) {

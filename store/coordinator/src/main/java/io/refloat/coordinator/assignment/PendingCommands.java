@@ -1,11 +1,11 @@
 package io.refloat.coordinator.assignment;
 
-import io.refloat.coordinator.state.Assignment.Phase;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.assignment.PendingCommand.Kind;
 import io.refloat.coordinator.assignment.PendingCommand.Need;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
@@ -66,7 +66,7 @@ final class PendingCommands {
       epochs.remove(order.need.epoch().value());
       if (epochs.isEmpty()) {
         epochsOpening.remove(server);
- quickestOpens.remove(server);
+        quickestOpens.remove(server);
       }
       loads.addReplay(server, -order.bytesToReplay);
     }

@@ -1,12 +1,10 @@
 package io.refloat.coordinator.assignment;
 
-import java.util.TreeMap;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.placement.PlacementGate;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.placement.ShardPlacement;
-import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -19,16 +17,14 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
 final class PlacementQueue {
@@ -39,7 +35,8 @@ final class PlacementQueue {
   private final SlowOpenPolicy slowOpens;
   private final Quarantine quarantine;
   private final HeirPlanner planner;
-  private final OpenSharing sharing; private final DrainedServers drained;
+  private final OpenSharing sharing;
+  private final DrainedServers drained;
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
@@ -60,7 +57,8 @@ final class PlacementQueue {
     this.slowOpens = slowOpens;
     this.quarantine = quarantine;
     planner = new HeirPlanner(term, loads);
-    drained = new DrainedServers(term, slowOpens); sharing = new OpenSharing(term, pending, slowOpens);
+    drained = new DrainedServers(term, slowOpens);
+    sharing = new OpenSharing(term, pending, slowOpens);
   }
 
   void add(ShardId shard) {
@@ -113,14 +111,16 @@ final class PlacementQueue {
           if (slowOpens.abandonedOpens(id) > 0) {
             retried.add(shard);
           } else if (slowOpens.wasTakenAway(id)) {
- shared.add(shard);
- } else {
+            shared.add(shard);
+          } else {
             (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
           }
         });
     assign(transaction, plan(state, assignPlanned(transaction, urgent, servers), servers));
     if (!shared.isEmpty()) {
-      assign(transaction, plan(state, shared, avoiding(servers, OpenSharing.hasItsShare(state, servers))));
+      assign(
+          transaction,
+          plan(state, shared, avoiding(servers, OpenSharing.hasItsShare(state, servers))));
     }
     if (!retried.isEmpty()) {
       retry(transaction, retried, servers, candidates);

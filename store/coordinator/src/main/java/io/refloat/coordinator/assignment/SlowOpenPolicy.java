@@ -33,16 +33,14 @@ final class SlowOpenPolicy {
   /** Peers with little to do show nothing of how fast a server can be. Any is faster than this. */
   private static final long LEAST_USUAL_BYTES_PER_SECOND = 3 << 20;
 
-  
-
   private final Environment environment;
   private final Timeouts timeouts;
   private final PendingCommands pending;
   private final FailureDetector detector;
   private final Map<ShardId, Failures> failures = new HashMap<>();
-private final Map<ShardId, Long> wastedNanos = new HashMap<>();
-private final Set<IncarnationId> full = new HashSet<>();
-private final Set<IncarnationId> gaveUpOn = new HashSet<>();
+  private final Map<ShardId, Long> wastedNanos = new HashMap<>();
+  private final Set<IncarnationId> full = new HashSet<>();
+  private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   private final Map<IncarnationId, Effort> efforts = new HashMap<>();
 
   private @Nullable ShardId scout;
@@ -51,7 +49,7 @@ private final Set<IncarnationId> gaveUpOn = new HashSet<>();
 
   private record Failures(int count, long sinceNanos) {}
 
-/** A server's longest open of late, ended or not, and all that the server did meanwhile. */
+  /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
   private record Effort(long nanos, long bytes, long atNanos) {
     /** A slow open is remembered for as long again as it took. */
     boolean reaches(long thenNanos) {
@@ -122,9 +120,16 @@ private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   /** Takes an open away as its server's failure. */
   void abandon(PendingCommand open) {
     takeAway(open);
-    failures.merge(open.need.shard(), new Failures(1, open.givenNanos), (old, _) -> new Failures(old.count() + 1, old.sinceNanos()));
- gaveUpOn.add(open.need.server());
- if (open.foundServerFull) { full.add(open.need.server()); } else { full.remove(open.need.server()); }
+    failures.merge(
+        open.need.shard(),
+        new Failures(1, open.givenNanos),
+        (old, _) -> new Failures(old.count() + 1, old.sinceNanos()));
+    gaveUpOn.add(open.need.server());
+    if (open.foundServerFull) {
+      full.add(open.need.server());
+    } else {
+      full.remove(open.need.server());
+    }
   }
 
   void tryAgain(IncarnationId server) {
@@ -133,13 +138,14 @@ private final Set<IncarnationId> gaveUpOn = new HashSet<>();
 
   void forget(ShardId shard) {
     failures.remove(shard);
- wastedNanos.remove(shard);
+    wastedNanos.remove(shard);
     if (shard.equals(scout)) {
       scout = null;
       scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
     }
     if (failures.isEmpty()) {
-      gaveUpOn.clear(); full.clear();
+      gaveUpOn.clear();
+      full.clear();
     }
     if (pending.serversOpening() == 0) {
       scoutWasQuick = false;
@@ -166,7 +172,7 @@ private final Set<IncarnationId> gaveUpOn = new HashSet<>();
   }
 
   /** A flush only holds up its own operation, and the detector judges a close. */
-  boolean isHopeless(PendingCommand order) { 
+  boolean isHopeless(PendingCommand order) {
     if (!detector.canBlameServers()) {
       order.sinceNanos = environment.nanos();
       order.advancedNanos = order.sinceNanos;

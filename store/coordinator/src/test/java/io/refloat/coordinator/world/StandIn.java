@@ -36,9 +36,9 @@ public final class StandIn {
   public Predicate<ShardCommand> failing = _ -> false;
 
   /** Whether it says that it has no room, and so opens nothing. */
- public boolean isFull;
+  public boolean isFull;
 
-/** Until when, on the world's clock, its opens are held up. */
+  /** Until when, on the world's clock, its opens are held up. */
   public Duration opensHeldUntil = Duration.ZERO;
 
   /** How long each open takes. They are done one after another. */
@@ -135,7 +135,9 @@ public final class StandIn {
     long epoch = command.getEpoch();
     boolean refusedOpen =
         command.hasOpen()
-            && (isFull || closedEpochs.contains(epoch) || (epoch < opensSettledBelow && !byEpoch.containsKey(epoch)));
+            && (isFull
+                || closedEpochs.contains(epoch)
+                || (epoch < opensSettledBelow && !byEpoch.containsKey(epoch)));
     boolean unknown =
         command.hasInquiry() && (closedEpochs.contains(epoch) || !byEpoch.containsKey(epoch));
     if (refusedOpen || unknown || failing.test(command) || !canLog()) {

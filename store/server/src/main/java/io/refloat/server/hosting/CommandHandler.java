@@ -66,7 +66,8 @@ public final class CommandHandler {
         CommandReply.newBuilder()
             .setTimeIsStale(request.getSchemasList().stream().anyMatch(schemas::awaitsTime))
             .setNowMicros(host.clock().expiry().micros())
-            .setSteps(steps).setIsFull(isFull())
+            .setSteps(steps)
+            .setIsFull(isFull())
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
@@ -78,9 +79,11 @@ public final class CommandHandler {
     return reply.build();
   }
 
-  private boolean isFull() { return shards.all().size() >= mostShards; }
+  private boolean isFull() {
+    return shards.all().size() >= mostShards;
+  }
 
- private boolean endsWithin(CompletableFuture<?> work, Duration wait)
+  private boolean endsWithin(CompletableFuture<?> work, Duration wait)
       throws InterruptedException, ExecutionException {
     try {
       environment.await(work, wait);

@@ -86,6 +86,7 @@ final class Mischief {
     links.heal();
     links.set(Links.Weather.CALM);
     store.all().forEach(Member::heal);
+    store.fileNodes.forEach(Member::heal);
     log.info("At {}: everything is healed", store.simulation.elapsed());
     return faults;
   }

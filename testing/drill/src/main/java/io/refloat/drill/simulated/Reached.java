@@ -9,14 +9,16 @@ package io.refloat.drill.simulated;
  * @param recoveriesThroughSplitters those of whose edits an heir got some from another survivor
  * @param deathsInRounds as the file of a round was being committed, or its manifest reported
  * @param deathsInLoads as an heir was reading a dead server's log or runs, to open its shards
+ * @param quickVerdicts the times that a coordinator told servers of a lost rack or machine
  */
 public record Reached(
     long recoveriesFromRuns,
     long recoveriesUnsplit,
     long recoveriesThroughSplitters,
     long deathsInRounds,
-    long deathsInLoads) {
-  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0);
+    long deathsInLoads,
+    long quickVerdicts) {
+  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0, 0);
 
   Reached plus(Reached other) {
     return new Reached(
@@ -24,6 +26,7 @@ public record Reached(
         recoveriesUnsplit + other.recoveriesUnsplit,
         recoveriesThroughSplitters + other.recoveriesThroughSplitters,
         deathsInRounds + other.deathsInRounds,
-        deathsInLoads + other.deathsInLoads);
+        deathsInLoads + other.deathsInLoads,
+        quickVerdicts + other.quickVerdicts);
   }
 }

@@ -58,6 +58,9 @@ public final class SimulatedRun {
   /** Few, since it leaves less unflushed for the recoveries to find. */
   private static final int SEEDS_PER_MAINTENANCE = 5;
 
+  /** The others are like a cluster on HDFS, which has only the slow verdicts. */
+  private static final int SEEDS_PER_FILE_NODES = 2;
+
   private static final int SEEDS_PER_FULL_STORAGE = 4;
   private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
@@ -116,6 +119,9 @@ public final class SimulatedRun {
     BalancerSettings balancer = Knobs.drawBalancer(new SplittableRandom(seed).split());
     log.info("Seed {} has {} and {}", seed, knobs, balancer);
     store = new SimulatedStore(simulation, knobs, heapBytes, balancer, firstVersion);
+    if (seed % SEEDS_PER_FILE_NODES != 0) {
+      store.addFileNodes();
+    }
     client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
   }

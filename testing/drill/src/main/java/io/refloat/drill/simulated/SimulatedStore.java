@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import com.google.common.reflect.Reflection;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
@@ -7,14 +8,21 @@ import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.NodeVersions;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.probes.Observations;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageNode;
 import io.refloat.storage.memory.MemoryStorage;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -23,6 +31,7 @@ import java.util.stream.Stream;
 /** A whole cluster inside a simulation. */
 final class SimulatedStore {
   private static final int PORT = 7_000;
+  private static final int FILE_NODE_PORT = 7_001;
   private static final int RACKS = 3;
   static final long HEAP_BYTES = 256 << 20;
 
@@ -30,6 +39,10 @@ final class SimulatedStore {
   final MemoryStorage storage;
   final List<Member<Coordinator>> coordinators;
   final List<Member<StorageServer>> servers;
+
+  /** Empty unless {@link #addFileNodes} has been called. They are not among {@link #all}. */
+  final List<Member<Network.Listener>> fileNodes = new ArrayList<>();
+
   final Wiretap wiretap;
   private final Knobs knobs;
   private final long heapBytes;
@@ -66,6 +79,15 @@ final class SimulatedStore {
     all().forEach(Member::revive);
   }
 
+  /**
+   * Gives each server's machine a stand-in for a file node, without which no coordinator reaches a
+   * quick verdict. It stores nothing, but echoes probes and gives second opinions.
+   */
+  void addFileNodes() {
+    fileNodes.addAll(members("server", knobs.servers(), (node, _) -> startFileNode(node)));
+    fileNodes.forEach(Member::revive);
+  }
+
   List<Member<?>> all() {
     return Stream.<Member<?>>concat(coordinators.stream(), servers.stream()).toList();
   }
@@ -76,7 +98,9 @@ final class SimulatedStore {
 
   /** The member and those that share its rack. */
   List<Member<?>> rackOf(Member<?> member) {
-    return all().stream().filter(it -> rackOf(it.host).equals(rackOf(member.host))).toList();
+    return Stream.<Member<?>>concat(all().stream(), fileNodes.stream())
+        .filter(it -> rackOf(it.host).equals(rackOf(member.host)))
+        .toList();
   }
 
   /** Those that believe that they are active. */
@@ -117,10 +141,38 @@ final class SimulatedStore {
             .withBalancer(balancer)
             .withFirstVersion(firstVersion)
             .withSnapshotEvery(knobs.snapshotEvery());
-    Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
+    Coordinator coordinator =
+        Coordinator.start(settings, node, wiretap.on(node), withFileNodes(storage));
     // Nothing in the fault model may make one stop and wait for a human.
     node.start("watch for a stop", () -> coordinator.stopped().join());
     return coordinator;
+  }
+
+  private static Network.Listener startFileNode(SimulatedNode node) {
+    Network network = node.network();
+    Routes routes = Observations.addTo(new Routes(), network, node);
+    return network.listen(
+        new Address(node.host(), FILE_NODE_PORT), NodeVersions.addTo(routes, network.version()));
+  }
+
+  private SharedStorage withFileNodes(SharedStorage storage) {
+    return Reflection.newProxy(
+        SharedStorage.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("knownNodes")) {
+            return fileNodes.stream().map(it -> fileNodeOn(it.host)).toList();
+          }
+          try {
+            return method.invoke(storage, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private static StorageNode fileNodeOn(String host) {
+    String address = new Address(host, FILE_NODE_PORT).toString();
+    return new StorageNode(host, StorageNode.FILE_NODE, address, rackOf(host));
   }
 
   private StorageServer startServer(SimulatedNode node, SharedStorage storage) {

@@ -12,6 +12,7 @@ import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.silence.SilenceReport;
 import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.model.CorruptDataException;
@@ -40,6 +41,7 @@ final class Wiretap {
   private final Set<Long> recoveredThroughSplitters = new HashSet<>();
   private final Map<String, Order> lastOrderToInherit = new HashMap<>();
   private final Map<Long, CommandRequest> opensByEpoch = new HashMap<>();
+  private final Set<SilenceReport> quickVerdicts = new HashSet<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
@@ -56,7 +58,12 @@ final class Wiretap {
 
   Reached recoveries() {
     return new Reached(
-        recoveredFromRuns.size(), recoveredUnsplit.size(), recoveredThroughSplitters.size(), 0, 0);
+        recoveredFromRuns.size(),
+        recoveredUnsplit.size(),
+        recoveredThroughSplitters.size(),
+        0,
+        0,
+        quickVerdicts.size());
   }
 
   /** Whether the server has yet to answer an order to open shards that have bequests. */
@@ -132,6 +139,7 @@ final class Wiretap {
         coldStarts = coldStartsIn(beat);
         coldStartListener.run();
       }
+      case SilenceReport report when report.getLostCount() > 0 -> quickVerdicts.add(report);
       case RecordManifestRequest _ -> manifestListener.accept(from);
       default -> {}
     }

@@ -20,6 +20,15 @@ class SimulatedRunTest {
   }
 
   @Test
+  void someSeedsReachAQuickVerdict() {
+    assertThat(
+            seeds()
+                .filter(seed -> seed % 2 == 1)
+                .anyMatch(seed -> SimulatedRun.of(seed).tally().reached().quickVerdicts() > 0))
+        .isTrue();
+  }
+
+  @Test
   void oneSeedRepeatsARunExactly() {
     for (long seed = 101; seed <= 104; seed++) {
       assertThat(SimulatedRun.of(seed)).isEqualTo(SimulatedRun.of(seed));

@@ -1,33 +1,34 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.drill.load.Load;
-import java.util.ArrayList;
-import java.util.HashMap;
-import io.refloat.simulation.SimulatedNode;
-import java.util.Collections;
-import io.refloat.coordinator.Coordinator;
-import java.util.Set;
-import io.refloat.storage.memory.Faults;
-import io.refloat.client.RefloatClient;
-import io.refloat.coordinator.state.ShardId;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.refloat.coordinator.state.AssignmentEpoch;
-import java.util.Map;
 import static java.time.Duration.ofMillis;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.refloat.coordinator.state.ShardState;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.refloat.server.maintenance.FlushThresholds;
-import io.refloat.drill.load.LoadPlan;
-import io.refloat.server.checkpoint.CheckpointPolicy;
-import io.refloat.server.ServerSettings;
-import io.refloat.simulation.Simulation;
 import static java.time.Duration.ofSeconds;
-import java.util.HashSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.RefloatClient;
+import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.server.maintenance.FlushThresholds;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.Faults;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Servers are killed and restarted every few seconds, while each call to storage takes seconds.
@@ -37,10 +38,21 @@ class SlowHeirsTest {
   private static final Duration PATIENCE = ofSeconds(70);
   private static final int SHARDS = 150;
   private static final Knobs KNOBS =
-      new Knobs(5, 1, SHARDS, 20, ServerSettings.DEFAULT_LEASE, ofSeconds(2),
+      new Knobs(
+          5,
+          1,
+          SHARDS,
+          20,
+          ServerSettings.DEFAULT_LEASE,
+          ofSeconds(2),
           new FlushThresholds(64 << 20, 8 << 20, 1 << 20, ofSeconds(20)),
-          250_000, ofMillis(1), PATIENCE, PATIENCE, PATIENCE,
-          new CheckpointPolicy(16 << 10, ofMillis(250)), 16 << 20);
+          250_000,
+          ofMillis(1),
+          PATIENCE,
+          PATIENCE,
+          PATIENCE,
+          new CheckpointPolicy(16 << 10, ofMillis(250)),
+          16 << 20);
 
   private final Map<ShardId, Outage> outages = new HashMap<>();
   private int leastMillisPerCall;
@@ -111,7 +123,8 @@ class SlowHeirsTest {
   private boolean delay(SimulatedNode caller, Faults.Call call) {
     if (leastMillisPerCall > 0 && call != Faults.Call.APPEND) {
       try {
-        caller.sleep(ofMillis(caller.random().nextLong(leastMillisPerCall, 3L * leastMillisPerCall)));
+        caller.sleep(
+            ofMillis(caller.random().nextLong(leastMillisPerCall, 3L * leastMillisPerCall)));
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
