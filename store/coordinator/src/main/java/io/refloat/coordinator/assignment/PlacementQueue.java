@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
 final class PlacementQueue {
   private final Term term;
-  private final PendingCommands pending;
+
   private final PlacementGate gate;
   private final ReportedLoads loads;
   private final SlowOpenPolicy slowOpens;
@@ -51,7 +51,7 @@ final class PlacementQueue {
       SlowOpenPolicy slowOpens,
       Quarantine quarantine) {
     this.term = term;
-    this.pending = pending;
+
     this.gate = gate;
     this.loads = loads;
     this.slowOpens = slowOpens;
