@@ -20,6 +20,7 @@
   <modules>
     <module>testing/knownbug</module>
     <module>base/environment</module>
+    <module>base/filter</module>
     <module>files/storage</module>
     <module>base/protocol</module>
     <module>testing/simulation</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>io.refloat</groupId>
         <artifactId>refloat-environment</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.refloat</groupId>
+        <artifactId>refloat-filter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -157,6 +157,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The gateway: changing a row atomically by any filter](gateway-atomic-rows.md)
 - [The gateway: bounding callers that we did not write](gateway-bounds.md)
 - [A table has the granularity that it reports](gateway-granularity.md)
+- [Filters in the servers](filters.md)
 - [Scanning in reverse](reverse-scans.md)
 - [The web console](console.md)
 - [Metrics, health checks and the configuration file](metrics.md)

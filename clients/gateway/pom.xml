@@ -32,9 +32,8 @@
       <version>${bigtable.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
-      <version>1.8</version>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-filter</artifactId>
     </dependency>
   </dependencies>
 
@@ -88,7 +87,7 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeGroupIds>com.google.api,com.google.re2j</includeGroupIds>
+                  <includeGroupIds>com.google.api</includeGroupIds>
                   <excludeArtifactIds>proto-google-common-protos</excludeArtifactIds>
                   <outputDirectory>${refloat.lib}</outputDirectory>
                 </configuration>

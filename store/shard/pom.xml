@@ -18,6 +18,10 @@
       <artifactId>refloat-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-filter</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>

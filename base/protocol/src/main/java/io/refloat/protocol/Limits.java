@@ -32,6 +32,18 @@ public final class Limits {
 
   public static final int MAX_FAMILIES = 100;
 
+  /** Of a regular expression that a server is asked to match. */
+  public static final int MAX_PATTERN_BYTES = 8 << 10;
+
+  /** The masks on the keys of one scan. */
+  public static final int MAX_KEY_MASKS = 1_000;
+
+  /** Of their templates together. */
+  public static final int MAX_KEY_MASK_BYTES = 64 << 10;
+
+  /** The ranges in one request for a page. A scan may have any number, and sends the next few. */
+  public static final int MAX_RANGES_PER_PAGE = 256;
+
   /** What a change, a get or a scan counts against a caller's credit, beyond its own bytes. */
   public static final int ITEM_OVERHEAD_BYTES = 512;
 

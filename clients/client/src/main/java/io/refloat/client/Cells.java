@@ -47,11 +47,69 @@ public final class Cells {
    * row is.
    */
   public Cells qualifiersBetween(ByteString from, ByteString until) {
-    if (!until.isEmpty()
-        && ByteString.unsignedLexicographicalComparator().compare(from, until) >= 0) {
-      throw RefloatException.invalid("a range of qualifiers must end after it begins");
-    }
+    requireAscending(from, until, "qualifiers");
     return new Cells(selection.toBuilder().setFromQualifier(from).setUntilQualifier(until).build());
+  }
+
+  /** Of the columns that are otherwise selected, only those whose qualifiers match. */
+  public Cells qualifiersMatching(Regex regex) {
+    return new Cells(selection.toBuilder().setQualifierPattern(regex.message).build());
+  }
+
+  /**
+   * Only cells whose values match. It chooses among the {@link #versions} asked for, so an older
+   * version never stands in for a newer one that does not match.
+   */
+  public Cells valuesMatching(Regex regex) {
+    return new Cells(selection.toBuilder().setValuePattern(regex.message).build());
+  }
+
+  /**
+   * Likewise for values from one up to but not including another. An empty {@code until} is no
+   * bound.
+   */
+  public Cells valuesBetween(ByteString from, ByteString until) {
+    requireAscending(from, until, "values");
+    return new Cells(selection.toBuilder().setFromValue(from).setUntilValue(until).build());
+  }
+
+  /** Only the first of the cells that are otherwise selected in each row. Every version counts. */
+  public Cells firstCells(int count) {
+    return limitedTo(count, false);
+  }
+
+  /** In place of {@link #firstCells}: so many from each family. */
+  public Cells firstCellsOfEachFamily(int count) {
+    return limitedTo(count, true);
+  }
+
+  private Cells limitedTo(int count, boolean perFamily) {
+    return new Cells(
+        selection.toBuilder()
+            .setMaxCells(positive(count, "cells"))
+            .setMaxCellsPerFamily(perFamily)
+            .build());
+  }
+
+  /** Each cell comes with an empty value. Filters on values still see the real one. */
+  public Cells withoutValues() {
+    return new Cells(selection.toBuilder().setOmitValues(true).build());
+  }
+
+  /**
+   * For the keys of the rows that have any selected cell: each comes with its first, and no value.
+   */
+  public Cells keysOnly() {
+    return firstCells(1).withoutValues();
+  }
+
+  /** As few as tell whether there is any. It needs no newer server than this selection does. */
+  Cells anyOne() {
+    boolean looksAtValues =
+        selection.hasValuePattern()
+            || !selection.getFromValue().isEmpty()
+            || !selection.getUntilValue().isEmpty();
+    return looksAtValues ? keysOnly() : firstColumns(1).versions(1);
   }
 
   /** Only the first columns of each row. */
@@ -79,6 +137,13 @@ public final class Cells {
   /** Asks for {@link Cell#picked}, which a copy needs for {@link RowChange#putPicked}. */
   public Cells tellPicked() {
     return new Cells(selection.toBuilder().setTellPicked(true).build());
+  }
+
+  private static void requireAscending(ByteString from, ByteString until, String what) {
+    if (!until.isEmpty()
+        && ByteString.unsignedLexicographicalComparator().compare(from, until) >= 0) {
+      throw RefloatException.invalid("a range of " + what + " must end after it begins");
+    }
   }
 
   private static int positive(int count, String what) {

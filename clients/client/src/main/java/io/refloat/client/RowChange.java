@@ -162,8 +162,7 @@ public final class RowChange {
 
   /** Makes the whole change depend on the row having any of the {@code selected} cells. */
   public RowChange onlyIfAny(Cells selected) {
-    return when(
-        Condition.newBuilder().setSelection(selected.firstColumns(1).versions(1).selection));
+    return when(Condition.newBuilder().setSelection(selected.anyOne().selection));
   }
 
   /**

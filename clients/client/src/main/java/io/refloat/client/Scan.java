@@ -8,7 +8,13 @@ import java.util.Arrays;
  * bytes. An empty end is unbounded. If {@code reversed}, the same rows come from the highest down.
  */
 public record Scan(
-    ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces, boolean reversed) {
+    ByteString start,
+    ByteString end,
+    Cells cells,
+    long maxRows,
+    boolean pieces,
+    boolean reversed,
+    Keys keys) {
   public Scan {
     if (maxRows < 1) {
       throw RefloatException.invalid("a scan's limit must be at least 1");
@@ -19,7 +25,7 @@ public record Scan(
   }
 
   public Scan(ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces) {
-    this(start, end, cells, maxRows, pieces, false);
+    this(start, end, cells, maxRows, pieces, false, Keys.ALL);
   }
 
   public static Scan all() {
@@ -57,16 +63,21 @@ public record Scan(
   }
 
   public Scan select(Cells cells) {
-    return new Scan(start, end, cells, maxRows, pieces, reversed);
+    return new Scan(start, end, cells, maxRows, pieces, reversed, keys);
+  }
+
+  /** Only those rows of the range, in place of any {@link Keys} given before. */
+  public Scan where(Keys keys) {
+    return new Scan(start, end, cells, maxRows, pieces, reversed, keys);
   }
 
   public Scan limit(long maxRows) {
-    return new Scan(start, end, cells, maxRows, pieces, reversed);
+    return new Scan(start, end, cells, maxRows, pieces, reversed, keys);
   }
 
   /** From the highest key down, so a limit keeps the last rows. A row's cells keep their order. */
   public Scan inReverse() {
-    return new Scan(start, end, cells, maxRows, pieces, true);
+    return new Scan(start, end, cells, maxRows, pieces, true, keys);
   }
 
   /**
@@ -75,7 +86,7 @@ public record Scan(
    * scan with {@code ROW_TOO_LARGE} if it has over 256 MB.
    */
   public Scan inPieces() {
-    return new Scan(start, end, cells, maxRows, true, reversed);
+    return new Scan(start, end, cells, maxRows, true, reversed, keys);
   }
 
   static ByteString keyAfter(ByteString key) {

@@ -101,10 +101,7 @@ public final class Scanner implements Iterable<Row> {
     this.table = table;
     this.scan = scan;
     this.rowsLeft = scan.maxRows();
-    position = scan.reversed() ? scan.end() : scan.start();
-    if (!scan.end().isEmpty() && scan.end().equals(scan.start())) {
-      position = null;
-    }
+    position = firstWanted(new RowRange(scan.start(), scan.end()));
   }
 
   /**
@@ -200,9 +197,10 @@ public final class Scanner implements Iterable<Row> {
               RefloatException.Code.ABORTED, RefloatException.Effect.NONE, "its caller has left"));
       return;
     }
+    ScanRequest request = requestFrom(from);
     scans
-        .send(requestFrom(from))
-        .thenApply(reply -> advance(from, reply))
+        .send(request)
+        .thenApply(reply -> advance(from, request, reply))
         .whenComplete(
             (rows, failure) -> {
               boolean inARow = cut != null || failedTries > 0;
@@ -220,14 +218,13 @@ public final class Scanner implements Iterable<Row> {
   private ScanRequest requestFrom(ByteString from) {
     var request =
         ScanRequest.newBuilder()
-            .setRange(KeyRange.newBuilder().setStart(from).setEnd(scan.end()))
             .setSelection(scan.cells().selection)
             .setAcceptsCutColumns(true)
             .setFollowsShortPage(lastPageWasShort)
             .setMaxRows((int) Math.min(rowsLeft, MAX_PAGE_ROWS));
-    if (cut == null && scan.reversed()) {
-      request.setReversed(true).getRangeBuilder().setStart(scan.start()).setEnd(from);
-    } else if (cut != null) {
+    if (cut == null) {
+      askForRows(request, scan.keys().nextIn(leftFrom(from), scan.reversed()));
+    } else {
       request.getRangeBuilder().setStart(cut.key).setEnd(Scan.keyAfter(cut.key));
       request.setAfter(
           scan.pieces() ? cut.after.toBuilder().clearEpoch().clearCounter().build() : cut.after);
@@ -238,7 +235,26 @@ public final class Scanner implements Iterable<Row> {
     return request.build();
   }
 
-  private List<Row> advance(ByteString from, ScanReply reply) {
+  /** A scan with no filter on keys sends none, so that older servers take it. */
+  private void askForRows(ScanRequest.Builder request, List<RowRange> ranges) {
+    request
+        .setReversed(scan.reversed())
+        .getRangeBuilder()
+        .setStart(ranges.get(0).start())
+        .setEnd(ranges.get(ranges.size() - 1).end());
+    if (scan.keys().filter.getSerializedSize() > 0) {
+      request.setKeys(scan.keys().filter);
+    }
+    if (ranges.size() > 1) {
+      ranges.forEach(
+          it ->
+              request
+                  .getKeysBuilder()
+                  .addRanges(KeyRange.newBuilder().setStart(it.start()).setEnd(it.end())));
+    }
+  }
+
+  private List<Row> advance(ByteString from, ScanRequest request, ScanReply reply) {
     lastPageWasShort = isShort(reply);
     ByteString cutKey = cut == null ? from : cut.key;
     if (reply.getRowChanged()) {
@@ -250,7 +266,9 @@ public final class Scanner implements Iterable<Row> {
     if (!reply.hasCut() && cut == null) {
       rowsLeft -= rows.size();
       failedTries = 0;
-      moveTo(reply.hasResumeAt() ? reply.getResumeAt() : null);
+      KeyRange asked = request.getRange();
+      ByteString farEnd = scan.reversed() ? asked.getStart() : asked.getEnd();
+      moveTo(reply.hasResumeAt() ? reply.getResumeAt() : farEnd);
       return rows;
     }
     // A row that is cut has its replies to itself.
@@ -320,10 +338,21 @@ public final class Scanner implements Iterable<Row> {
             .formatted(key.toStringUtf8(), why));
   }
 
-  private void moveTo(@Nullable ByteString key) {
-    ByteString last = scan.reversed() ? scan.start() : scan.end();
-    boolean atEnd = !last.isEmpty() && last.equals(key);
-    position = rowsLeft == 0 || atEnd ? null : key;
+  /** The empty key is the table's far end, in either direction. */
+  private void moveTo(ByteString key) {
+    position = rowsLeft == 0 || key.isEmpty() ? null : firstWanted(leftFrom(key));
+  }
+
+  private RowRange leftFrom(ByteString key) {
+    return scan.reversed() ? new RowRange(scan.start(), key) : new RowRange(key, scan.end());
+  }
+
+  private @Nullable ByteString firstWanted(RowRange left) {
+    List<RowRange> next = scan.keys().nextIn(left, scan.reversed());
+    if (next.isEmpty()) {
+      return null;
+    }
+    return scan.reversed() ? next.get(next.size() - 1).end() : next.get(0).start();
   }
 
   private int maxColumns() {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,40 @@ class ScannerTest {
 
           assertThat(arrivals).hasSize(500).filteredOn(arrivals.getFirst()::equals).hasSize(64);
         });
+  }
+
+  @Test
+  void aThousandRangesGoInFourRequestsInEitherDirection() {
+    List<RowRange> ranges =
+        IntStream.range(1_000, 2_000).mapToObj(i -> RowRange.prefix(i + "/")).toList();
+    Scan scan = Scan.all().where(Keys.ALL.in(ranges));
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var sent = new ArrayList<ScanRequest>();
+          serverOfCells(cluster).onScan =
+              request -> {
+                sent.add(request);
+                return ScanReply.getDefaultInstance();
+              };
+          Table table = cluster.table();
+
+          for (Scan either : List.of(scan, scan.inReverse())) {
+            sent.clear();
+            assertThat(table.scan(either).stream().count()).isZero();
+            assertThat(sent)
+                .hasSize(4)
+                .flatMap(it -> it.getKeys().getRangesList())
+                .map(it -> new RowRange(it.getStart(), it.getEnd()))
+                .containsExactlyInAnyOrderElementsOf(ranges);
+          }
+        });
+  }
+
+  @Test
+  void aScanOfNoRangesHasNoRows() {
+    withTable(table -> assertThat(read(table, Scan.all().where(Keys.ALL.in(List.of())))).isEmpty());
   }
 
   @Test

@@ -6,8 +6,10 @@ import com.google.bigtable.v2.PingAndWarmResponse;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
@@ -38,7 +40,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
     var calls = new CallDispatcher(settings.memoryBytes(), environment);
-    addData(calls, client, names, environment);
+    addData(calls, client, names, network.version(), environment);
     addAdmin(calls, new TableAdminHandlers(client.admin(), names));
 
     var ready = new AtomicBoolean();
@@ -51,7 +53,9 @@ public final class BigtablePlugin implements GatewayPlugin {
     Network.Listener port =
         network.listenForForeignCallers(
             settings.listen(), calls.services(), calls.tracers(), calls.connections());
-    Thread contact = environment.start("first-contact", () -> reach(client, environment, ready));
+    Thread contact =
+        environment.start(
+            "first-contact", () -> reach(client, network.version(), environment, ready));
     return new Running(port, contact, client);
   }
 
@@ -76,9 +80,13 @@ public final class BigtablePlugin implements GatewayPlugin {
   }
 
   private static void addData(
-      CallDispatcher calls, RefloatClient client, ResourceNames names, Environment environment) {
-    var reads = new ReadHandlers(client, names);
-    var writes = new WriteHandlers(client, names, environment);
+      CallDispatcher calls,
+      RefloatClient client,
+      ResourceNames names,
+      VersionGate version,
+      Environment environment) {
+    var reads = new ReadHandlers(client, names, version);
+    var writes = new WriteHandlers(client, names, version, environment);
     calls.addStreaming(BigtableGrpc.getReadRowsMethod(), reads::readRows);
     calls.addStreaming(BigtableGrpc.getSampleRowKeysMethod(), reads::sampleRowKeys);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
@@ -102,18 +110,22 @@ public final class BigtablePlugin implements GatewayPlugin {
     calls.addUnary(BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), admin::modifyFamilies);
   }
 
-  /** Once is enough: rows go straight to the servers, and keep flowing without a coordinator. */
-  private static void reach(RefloatClient client, Environment environment, AtomicBoolean reached) {
+  /**
+   * Asks until the cluster is at this build's version. From then on it need not: rows go straight
+   * to the servers, and keep flowing without a coordinator.
+   */
+  private static void reach(
+      RefloatClient client, VersionGate version, Environment environment, AtomicBoolean reached) {
     try {
-      while (!reached.get()) {
+      do {
         try {
-          var _ = client.admin().status();
+          var _ = version.learn(new ClusterVersion(client.admin().status().getClusterVersion()));
           reached.set(true);
         } catch (RefloatException e) {
           log.warn("Waiting for a coordinator: {}", e.getMessage());
-          environment.sleep(Timeouts.DEFAULT.call());
         }
-      }
+        environment.sleep(Timeouts.DEFAULT.call());
+      } while (!reached.get() || !version.allows(version.supported().newest()));
     } catch (InterruptedException _) {
       // The gateway is stopping.
     }

@@ -280,7 +280,6 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug(id = "G6", failsWith = "condition selects are too large")
   void aPredicateThatNamesASmallCellOfALargeRowByAPatternIsAnswered() {
     assertTheLockOfALargeRowIsTaken(FILTERS.qualifier().regex("lock.*"));
   }

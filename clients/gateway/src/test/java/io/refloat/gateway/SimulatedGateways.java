@@ -95,12 +95,14 @@ final class SimulatedGateways {
     SimulatedNode node = nodeOf(name);
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
     var names = new ResourceNames(Optional.empty());
-    var writes = new WriteHandlers(client, names, node);
+    var writes = new WriteHandlers(client, names, node.network().version(), node);
     var tables = new TableAdminHandlers(client.admin(), names);
     var calls = new CallDispatcher(memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
-    calls.addStreaming(BigtableGrpc.getReadRowsMethod(), new ReadHandlers(client, names)::readRows);
+    calls.addStreaming(
+        BigtableGrpc.getReadRowsMethod(),
+        new ReadHandlers(client, names, node.network().version())::readRows);
     calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), tables::delete);
     return calls;
   }

@@ -13,9 +13,8 @@ import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.PickedVersions;
 import io.refloat.shard.read.ReadPlan;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +74,11 @@ record ReadSet(
         Change change, Expiry expiry, @Nullable Lead lead, long lookAheadBytes, ReadScope scope) {
       Selection selection =
           change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
-      int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
-      if (lookAheadBytes > 0 && limit < Integer.MAX_VALUE) {
-        var plan = new ReadPlan(selection.withAllColumns(), expiry);
+      if (lookAheadBytes > 0 && FirstCells.isLimited(selection)) {
+        var plan = new ReadPlan(selection.withAllCells(), expiry);
         ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
-        if (!row.more() || columnsIn(row.cells()) > limit) {
+        FirstCells first = FirstCells.of(row.cells(), selection);
+        if (!row.more() || (first.full() && first.cells().size() < row.cells().size())) {
           List<ResultCell> newest = newest(change, expiry, scope);
           var read =
               new ReadSet(
@@ -88,12 +87,13 @@ record ReadSet(
                   row.cells(),
                   picked(change, expiry, scope),
                   rowFloor(change, expiry, lead, scope));
-          return new Early(read, limit, row.more());
+          return new Early(read, selection, row.more(), Set.of());
         }
         scope.dropResult();
       }
       ReadSet read = read(change, expiry, lead, scope);
-      return new Early(read, limit, columnsIn(read.selected()) == limit);
+      FirstCells first = FirstCells.of(read.selected(), selection);
+      return new Early(read, selection, first.full(), first.fullFamilies());
     }
 
     /** Versions that clients stamped count too: the shard's floor would have been above them. */
@@ -158,8 +158,10 @@ record ReadSet(
    * cell has expired would never end on a row whose cells expire all the time.
    *
    * @param mayHaveMore whether the row may have columns to select after those that were read
+   * @param familiesWithMore those that may have further cells to select, beyond their own limit
    */
-  record Early(ReadSet read, int maxColumns, boolean mayHaveMore) {
+  record Early(
+      ReadSet read, Selection selection, boolean mayHaveMore, Set<String> familiesWithMore) {
     /** What would be read now, or null if only a new read can tell. */
     @Nullable ReadSet at(Expiry present) {
       if (!present.differsOnlyInTime(read.expiry())) {
@@ -169,38 +171,17 @@ record ReadSet(
           it ->
               !present.hidesByTime(
                   present.schema().named(it.column().family()), it.timestampMicros());
-      List<ResultCell> selected = new ArrayList<>();
-      int columns = 0;
-      for (ResultCell cell : read.selected()) {
-        if (kept.test(cell)) {
-          columns += selected.isEmpty() || !isOfOneColumn(selected.getLast(), cell) ? 1 : 0;
-          if (columns > maxColumns) {
-            break;
-          }
-          selected.add(cell);
-        }
-      }
-      return mayHaveMore && columns < maxColumns
+      FirstCells selected =
+          FirstCells.of(read.selected().stream().filter(kept).toList(), selection);
+      return (mayHaveMore && !selected.full())
+              || !selected.fullFamilies().containsAll(familiesWithMore)
           ? null
           : new ReadSet(
               present,
               read.newest().stream().filter(kept).toList(),
-              selected,
+              selected.cells(),
               read.picked(),
               read.rowFloor());
     }
-  }
-
-  private static int columnsIn(List<ResultCell> cells) {
-    int columns = 0;
-    for (int i = 0; i < cells.size(); i++) {
-      columns += i == 0 || !isOfOneColumn(cells.get(i - 1), cells.get(i)) ? 1 : 0;
-    }
-    return columns;
-  }
-
-  private static boolean isOfOneColumn(ResultCell one, ResultCell other) {
-    return one.column().family().equals(other.column().family())
-        && Arrays.equals(one.column().qualifier(), other.column().qualifier());
   }
 }

@@ -21,9 +21,11 @@ import io.refloat.shard.fixture.Background;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
@@ -40,7 +42,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gets and conditions that wait for memory, or pass very many cells. */
 class CostlyReadTest {
@@ -179,9 +181,9 @@ class CostlyReadTest {
 
   /** As in a series of samples with a limit on age. One expires at each call to storage. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3})
-  void aSlowConditionEndsThoughTheCellsThatItFindsKeepExpiring(int maxColumns)
-      throws InterruptedException {
+  @CsvSource({"0, 0, false", "1, 0, false", "3, 0, false", "0, 2, false", "0, 2, true"})
+  void aSlowConditionEndsThoughTheCellsThatItFindsKeepExpiring(
+      int maxColumns, int maxCells, boolean perFamily) throws InterruptedException {
     int samples = 5_000;
     cluster.alter(TestCluster.G, new FamilySpec(300, "h", 1, samples));
     leaveDeadColumnsInFiles(200);
@@ -193,7 +195,10 @@ class CostlyReadTest {
             .toArray(Mutation[]::new));
     atEachFetch(() -> cluster.moveClock(1));
     List<ResultCell> judged = new ArrayList<>();
-    var selection = new Selection(List.of(), List.of(), 1, 0, 0, maxColumns);
+    var limit = new CellFilters(null, null, KeyRange.ALL, maxCells, perFamily, false);
+    var selection =
+        new Selection(
+            List.of(), List.of(), 1, 0, 0, maxColumns, false, List.of(), KeyRange.ALL, limit);
 
     assertThat(putIf(selection, judged::addAll)).isEqualTo(APPLIED);
 

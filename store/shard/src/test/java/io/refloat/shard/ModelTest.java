@@ -16,6 +16,7 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
@@ -264,11 +265,18 @@ class ModelTest {
 
     private void checkGet(byte[] row, Selection selection) {
       ResultRow found = shardOf(row).shard().get(row, selection, Integer.MAX_VALUE);
-      assertThat(show(List.of(found))).isEqualTo(show(List.of(model.get(row, selection))));
+      assertThat(show(List.of(found)))
+          .as("%s", selection)
+          .isEqualTo(show(List.of(model.get(row, selection))));
+    }
+
+    private void scan(KeyRange range, Selection wanted) {
+      scan(range, KeySelection.ALL, wanted);
+      scan(range, requests.keys(), wanted);
     }
 
     /** Pages through as a client does, with budgets that cut rows. */
-    private void scan(KeyRange range, Selection wanted) {
+    private void scan(KeyRange range, KeySelection keys, Selection wanted) {
       Selection selection = wanted.withAllColumns();
 
       List<ResultRow> rows = new ArrayList<>();
@@ -280,23 +288,26 @@ class ModelTest {
                 selection,
                 after,
                 random.nextInt(1, 9),
-                random.nextInt(1, 900));
+                random.nextInt(1, 900),
+                false,
+                false,
+                keys);
         Page page = shardOf(from).shard().scan(scan);
         assertThat(page.rows()).noneMatch(row -> row.cells().isEmpty());
         rows.addAll(page.rows());
         after = page.cut();
         from = page.resumeAt();
       }
-      assertThat(show(rows)).isEqualTo(show(model.scan(range, selection)));
-      assertThat(show(scanCellByCell(range, selection))).isEqualTo(show(rows));
+      assertThat(show(rows)).isEqualTo(show(model.scan(range, keys, selection)));
+      assertThat(show(scanCellByCell(range, keys, selection))).isEqualTo(show(rows));
       if (!range.isEmpty()) {
-        assertThat(show(scanInReverse(range, selection)))
-            .isEqualTo(show(model.scan(range, selection).reversed()));
+        assertThat(show(scanInReverse(range, keys, selection)))
+            .isEqualTo(show(model.scan(range, keys, selection).reversed()));
       }
     }
 
     /** A row that is cut is read again, forward. */
-    private List<ResultRow> scanInReverse(KeyRange range, Selection selection) {
+    private List<ResultRow> scanInReverse(KeyRange range, KeySelection keys, Selection selection) {
       List<ResultRow> rows = new ArrayList<>();
       for (byte[] end = range.end(); end != null; ) {
         var scan =
@@ -307,7 +318,8 @@ class ModelTest {
                 1 + rows.size() % 7,
                 1 + (500 + 397 * rows.size()) % 900,
                 false,
-                true);
+                true,
+                keys);
         Page page =
             shards.stream()
                 .filter(it -> scan.beginsIn(it.range()))
@@ -321,17 +333,20 @@ class ModelTest {
         } else {
           byte[] key = page.rows().getFirst().key();
           rows.addAll(
-              scanCellByCell(new KeyRange(key, Arrays.copyOf(key, key.length + 1)), selection));
+              scanCellByCell(
+                  new KeyRange(key, Arrays.copyOf(key, key.length + 1)), keys, selection));
         }
       }
       return rows;
     }
 
-    private List<ResultRow> scanCellByCell(KeyRange range, Selection selection) {
+    private List<ResultRow> scanCellByCell(KeyRange range, KeySelection keys, Selection selection) {
       List<ResultRow> rows = new ArrayList<>();
       RowPosition after = null;
       for (byte[] from = range.start(); from != null; ) {
-        var scan = new ScanSpec(new KeyRange(from, range.end()), selection, after, 1, 1, true);
+        var scan =
+            new ScanSpec(
+                new KeyRange(from, range.end()), selection, after, 1, 1, true, false, keys);
         Page page = shardOf(from).shard().scan(scan);
         rows.addAll(page.rows());
         after = page.cut();

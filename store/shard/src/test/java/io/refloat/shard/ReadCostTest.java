@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
@@ -94,7 +95,8 @@ class ReadCostTest {
         cold.shard()
             .get(
                 bytes("wide"),
-                new Selection(List.of(), List.of(), 1, 0, 0, 0, false, List.of(), ten),
+                new Selection(
+                    List.of(), List.of(), 1, 0, 0, 0, false, List.of(), ten, CellFilters.NONE),
                 1 << 20);
 
     assertThat(show(row)).hasSize(10).startsWith("f:" + number(77_770) + "=v");

@@ -9,6 +9,7 @@ import io.refloat.fileservice.catalog.disk.CatalogSnapshotFuzz;
 import io.refloat.fileservice.catalog.state.CatalogCommandFuzz;
 import io.refloat.fileservice.client.LocatorFuzz;
 import io.refloat.fileservice.segment.FramesFuzz;
+import io.refloat.filter.RegexFuzz;
 import io.refloat.procedure.log.ProcedureLogFuzz;
 import io.refloat.procedure.log.ProcedureSnapshotFuzz;
 import io.refloat.protocol.RequestScreenFuzz;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 enum FuzzTargets {
   REQUEST_SCREEN(RequestScreenFuzz::new),
   DATA_REQUEST(DataRequestFuzz::new),
+  REGEX(RegexFuzz::new),
   ADMIN_REQUEST(AdminRequestFuzz::new),
   EDIT(EditFuzz::new),
   BLOCK(BlockFuzz::byRows),

@@ -1,8 +1,8 @@
 package io.refloat.gateway.data;
 
+import io.refloat.filter.FilterMeter;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
-import io.refloat.gateway.filter.FilterMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Charges a filter's costs to its call, until it is closed. Most rows allocate nothing. */

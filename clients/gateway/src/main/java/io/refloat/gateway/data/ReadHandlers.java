@@ -12,10 +12,12 @@ import io.refloat.client.MissingFamilyException;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.filter.CompiledFilter;
+import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.admin.ShardSize;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,11 +32,13 @@ public final class ReadHandlers {
 
   private final RefloatClient client;
   private final ResourceNames names;
+  private final VersionGate version;
 
   /** The size of a table's map is known only once it is here, so one is fetched at a time. */
   private final Lock sampling = new ReentrantLock(true);
 
-  public ReadHandlers(RefloatClient client, ResourceNames names) {
+  public ReadHandlers(RefloatClient client, ResourceNames names, VersionGate version) {
+    this.version = version;
     this.client = client;
     this.names = names;
   }
@@ -58,8 +62,9 @@ public final class ReadHandlers {
     }
     long limit = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
     try (var meter = new CallFilterMeter(call)) {
-      var filter = new CompiledFilter(request.getFilter(), meter);
-      List<RowSpan> spans = RowSpan.allOf(request.getRows());
+      ServerFilters servers = ServerFilters.at(version);
+      var filter = new CompiledFilter(request.getFilter(), servers, meter);
+      List<RowSpan> spans = RowSpan.allOf(request.getRows(), servers);
       new RowStream(table, spans, request.getReversed(), filter, limit, call, new ChunkWriter(out))
           .run();
     } catch (MissingFamilyException e) {

@@ -2,55 +2,66 @@ package io.refloat.gateway.data;
 
 import static io.refloat.gateway.calls.CallStatuses.invalid;
 
-import com.google.bigtable.v2.RowRange;
+import com.google.bigtable.v2.RowRangeOrBuilder;
 import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
+import io.refloat.client.RowRange;
+import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.Limits;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
-/** The keys from {@code start} up to but not including {@code end}. An empty end is unbounded. */
-record RowSpan(ByteString start, ByteString end) {
-  private static final Comparator<ByteString> KEYS = ByteString.unsignedLexicographicalComparator();
+/**
+ * What one get or scan reads: those keys of {@code ranges} from {@code start} up to but not
+ * including {@code end}. An empty end is unbounded.
+ */
+record RowSpan(ByteString start, ByteString end, List<RowRange> ranges) {
+  /** A scan visits its shards in turn, while spans are fetched side by side. */
+  private static final int MOST_RANGES = 32;
 
   /** In order, none empty and no two overlapping. A set that names nothing means every row. */
-  static List<RowSpan> allOf(RowSet set) {
-    if (set.getRowKeysCount() + set.getRowRangesCount() == 0) {
-      return List.of(new RowSpan(ByteString.EMPTY, ByteString.EMPTY));
-    }
+  static List<RowSpan> allOf(RowSet set, ServerFilters servers) {
+    var named = new ArrayList<RowRange>();
+    set.getRowKeysList().forEach(key -> named.addAll(ofKey(key).ranges));
+    set.getRowRangesList().forEach(range -> named.add(of(range)));
+    List<RowRange> ranges = named.isEmpty() ? List.of(RowRange.ALL) : RowRange.union(named);
+    int most = servers == ServerFilters.ALL ? MOST_RANGES : 1;
     var spans = new ArrayList<RowSpan>();
-    set.getRowKeysList().forEach(key -> spans.add(ofKey(key)));
-    set.getRowRangesList().forEach(range -> spans.add(of(range)));
-    spans.removeIf(span -> !span.reaches(span.start));
-    spans.sort(Comparator.comparing(RowSpan::start, KEYS));
-    var merged = new ArrayList<RowSpan>();
-    for (RowSpan span : spans) {
-      if (merged.isEmpty() || !merged.getLast().reaches(span.start)) {
-        merged.add(span);
-      } else if (span.endsAfter(merged.getLast())) {
-        merged.add(new RowSpan(merged.removeLast().start, span.end));
+    for (int from = 0, to = 1; from < ranges.size(); to++) {
+      // Single rows are read by gets, which pass over files by their Bloom filters.
+      if (to == ranges.size()
+          || to - from == most
+          || isOneRow(ranges.get(from))
+          || isOneRow(ranges.get(to))) {
+        spans.add(over(ranges.subList(from, to)));
+        from = to;
       }
     }
-    return merged;
+    return spans;
+  }
+
+  private static RowSpan over(List<RowRange> ranges) {
+    return new RowSpan(ranges.getFirst().start(), ranges.getLast().end(), ranges);
   }
 
   static RowSpan ofKey(ByteString key) {
     if (key.isEmpty() || key.size() > Limits.MAX_ROW_KEY_BYTES) {
       throw invalid("a row key has from 1 to " + Limits.MAX_ROW_KEY_BYTES + " bytes");
     }
-    return new RowSpan(key, next(key));
+    return over(List.of(RowRange.row(key)));
   }
 
-  private static RowSpan of(RowRange range) {
+  private static RowRange of(RowRangeOrBuilder range) {
     ByteString first =
         range.hasStartKeyOpen() ? range.getStartKeyOpen() : range.getStartKeyClosed();
     ByteString last = range.hasEndKeyClosed() ? range.getEndKeyClosed() : range.getEndKeyOpen();
-    if (!last.isEmpty() && KEYS.compare(first, last) > 0) {
+    if (!last.isEmpty()
+        && ByteString.unsignedLexicographicalComparator().compare(first, last) > 0) {
       throw invalid("a range of rows cannot start after its end");
     }
-    return new RowSpan(
-        bound(first, range.hasStartKeyOpen()),
+    boolean isEmpty = !last.isEmpty() && first.equals(last) && !range.hasEndKeyClosed();
+    return new RowRange(
+        bound(first, range.hasStartKeyOpen() && !isEmpty),
         bound(last, range.hasEndKeyClosed() && !last.isEmpty()));
   }
 
@@ -63,6 +74,12 @@ record RowSpan(ByteString start, ByteString end) {
   }
 
   boolean isOneRow() {
+    return isOneRow(new RowRange(start, end));
+  }
+
+  private static boolean isOneRow(RowRange range) {
+    ByteString start = range.start();
+    ByteString end = range.end();
     return end.size() == start.size() + 1
         && !start.isEmpty()
         && start.size() <= Limits.MAX_ROW_KEY_BYTES
@@ -70,19 +87,15 @@ record RowSpan(ByteString start, ByteString end) {
   }
 
   RowSpan before(ByteString key) {
-    return new RowSpan(start, key);
+    return new RowSpan(start, key, ranges);
+  }
+
+  RowSpan from(ByteString key) {
+    return new RowSpan(key, end, ranges);
   }
 
   RowSpan after(ByteString key) {
-    return new RowSpan(next(key), end);
-  }
-
-  private boolean reaches(ByteString key) {
-    return end.isEmpty() || KEYS.compare(key, end) < 0;
-  }
-
-  private boolean endsAfter(RowSpan other) {
-    return !other.end.isEmpty() && reaches(other.end);
+    return from(next(key));
   }
 
   private static ByteString next(ByteString key) {

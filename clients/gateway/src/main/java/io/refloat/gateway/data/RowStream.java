@@ -3,6 +3,7 @@ package io.refloat.gateway.data;
 import com.google.common.collect.Iterables;
 import io.grpc.StatusRuntimeException;
 import io.refloat.client.Cells;
+import io.refloat.client.Keys;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
 import io.refloat.gateway.calls.CallMemory.Reservation;
@@ -32,6 +33,7 @@ final class RowStream {
   private final Deque<RowSpan> spans;
   private final boolean reversed;
 
+  private final Keys keys;
   private final Cells selection;
 
   private long rowsLeft;
@@ -51,6 +53,7 @@ final class RowStream {
     this.reversed = reversed;
     this.filter = filter;
     this.selection = filter.pushdown().cells().requiringFamilies(filter.families());
+    this.keys = filter.pushdown().keys();
     this.rowsLeft = limit;
     this.call = call;
     this.out = out;
@@ -81,7 +84,7 @@ final class RowStream {
     var round = new ArrayList<FirstPage>();
     try {
       for (RowSpan span : Iterables.limit(spans, (int) Math.min(spansPerRound, wanted))) {
-        var reader = new SpanReader(table, span, reversed, selection, wanted);
+        var reader = new SpanReader(table, span, reversed, keys, selection, wanted);
         round.add(new FirstPage(reader, reader.nextPage(held, call.isMemoryShort())));
       }
       round.forEach(page -> SpanReader.await(page.rows));

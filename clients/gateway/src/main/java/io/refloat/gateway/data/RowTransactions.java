@@ -6,6 +6,7 @@ import static io.refloat.gateway.calls.CallStatuses.notFound;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.client.Cells;
+import io.refloat.client.Keys;
 import io.refloat.client.MissingFamilyException;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
@@ -92,7 +93,8 @@ final class RowTransactions {
 
   private static Row read(Table table, RowSpan span, Cells cells, Reservation held) {
     List<Row> rows =
-        SpanReader.await(new SpanReader(table, span, false, cells, 1).nextPage(held, false));
+        SpanReader.await(
+            new SpanReader(table, span, false, Keys.ALL, cells, 1).nextPage(held, false));
     return rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst();
   }
 

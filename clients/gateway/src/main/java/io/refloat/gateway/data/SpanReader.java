@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
+import io.refloat.client.Keys;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.Scanner;
@@ -36,6 +37,7 @@ final class SpanReader {
   private final RowSpan span;
   private final boolean reversed;
 
+  private final Keys keys;
   private final Cells cells;
 
   // One page is read at a time, and the library's callbacks for it come one after another.
@@ -50,7 +52,8 @@ final class SpanReader {
   private @Nullable RuntimeException refusal;
 
   /** No more than {@code likelyRows} are fetched at first. */
-  SpanReader(Table table, RowSpan span, boolean reversed, Cells cells, long likelyRows) {
+  SpanReader(Table table, RowSpan span, boolean reversed, Keys keys, Cells cells, long likelyRows) {
+    this.keys = keys;
     this.table = table.withPieceListener(piece -> pay(heapOf(piece)));
     this.span = span;
     this.reversed = reversed;
@@ -98,7 +101,11 @@ final class SpanReader {
   }
 
   private Scanner scannerOf(RowSpan rest) {
-    Scan scan = Scan.range(rest.start(), rest.end()).select(cells).limit(scannerLimit);
+    Scan scan =
+        Scan.range(rest.start(), rest.end())
+            .where(keys.in(rest.ranges()))
+            .select(cells)
+            .limit(scannerLimit);
     return table.scan(reversed ? scan.inReverse() : scan).withEmptyPages();
   }
 
@@ -130,7 +137,7 @@ final class SpanReader {
   private void moveBeyond(List<Row> rows) {
     ByteString from = Objects.requireNonNull(rest).start();
     Optional<ByteString> next = scanner == null ? Optional.empty() : scanner.position();
-    rest = next.map(key -> reversed ? span.before(key) : new RowSpan(key, span.end())).orElse(null);
+    rest = next.map(key -> reversed ? span.before(key) : span.from(key)).orElse(null);
     if (!rows.isEmpty()) {
       scannedThrough = rows.getLast().key();
       if (scanner != null && scannerRows + rows.size() == scannerLimit) {

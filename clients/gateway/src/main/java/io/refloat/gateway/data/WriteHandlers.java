@@ -16,12 +16,14 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.RowTransactions.Decision;
 import io.refloat.gateway.filter.CompiledFilter;
 import io.refloat.gateway.filter.Pushdown;
+import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.Limits;
 import java.util.List;
 import java.util.Optional;
@@ -32,10 +34,13 @@ import java.util.function.Consumer;
 public final class WriteHandlers {
   private final RefloatClient client;
   private final ResourceNames names;
+  private final VersionGate version;
   private final Environment environment;
   private final RowTransactions transactions;
 
-  public WriteHandlers(RefloatClient client, ResourceNames names, Environment environment) {
+  public WriteHandlers(
+      RefloatClient client, ResourceNames names, VersionGate version, Environment environment) {
+    this.version = version;
     this.client = client;
     this.names = names;
     this.environment = environment;
@@ -78,11 +83,11 @@ public final class WriteHandlers {
     // So that a mutation which is at fault is refused whichever way the predicate goes.
     List.of(ifTrue, ifFalse).forEach(branch -> branch.toChange(List.of()));
     try (var meter = new CallFilterMeter(call)) {
-      var predicate = new CompiledFilter(request.getPredicateFilter(), meter);
+      var predicate =
+          new CompiledFilter(request.getPredicateFilter(), ServerFilters.at(version), meter);
       Pushdown needed =
           predicate
-              .pushdown()
-              .forMatching()
+              .pushdownForMatching()
               .plus(Sets.union(ifTrue.columnsRead(), ifFalse.columnsRead()));
       return transactions.run(
           table,

@@ -3,10 +3,15 @@ package io.refloat.gateway.filter;
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.ValueRange;
 import com.google.protobuf.ByteString;
+import io.refloat.filter.FilterMeter;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Qualifiers or values from {@code start} up to but not including {@code end}, if there is one. */
 record ByteInterval(ByteString start, @Nullable ByteString end) {
+  static final ByteInterval ALL = new ByteInterval(ByteString.EMPTY, null);
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
   static ByteInterval of(ColumnRange range) {
@@ -35,11 +40,35 @@ record ByteInterval(ByteString start, @Nullable ByteString end) {
 
   boolean contains(ByteString bytes, FilterMeter meter) {
     meter.compute(start.size() + (end == null ? 0L : end.size()));
-    var order = ByteString.unsignedLexicographicalComparator();
-    return order.compare(bytes, start) >= 0 && (end == null || order.compare(bytes, end) < 0);
+    return ORDER.compare(bytes, start) >= 0 && endsAfter(bytes);
   }
 
   boolean holdsOnlyItsStart() {
     return start.concat(ZERO).equals(end);
+  }
+
+  boolean isEmpty() {
+    return !endsAfter(start);
+  }
+
+  int longerBound() {
+    return Math.max(start.size(), end == null ? 0 : end.size());
+  }
+
+  ByteInterval intersect(ByteInterval other) {
+    return new ByteInterval(
+        ORDER.compare(start, other.start) > 0 ? start : other.start,
+        end != null && other.endsAfter(end) ? end : other.end);
+  }
+
+  /** The least that holds both. */
+  ByteInterval span(ByteInterval other) {
+    return new ByteInterval(
+        ORDER.compare(start, other.start) < 0 ? start : other.start,
+        end != null && other.endsAfter(end) ? other.end : end);
+  }
+
+  private boolean endsAfter(ByteString bytes) {
+    return end == null || ORDER.compare(bytes, end) < 0;
   }
 }

@@ -16,11 +16,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The columns that can get through some filters: those that fit any of the patterns.
+ * The columns that can get through some filters: those that fit any of the patterns, and pass
+ * {@code qualifiers}.
  *
  * @param exact all of those do get through
  */
-record ColumnScope(Set<NamePattern> patterns, boolean exact) {
+record ColumnScope(Set<NamePattern> patterns, BytesFilter qualifiers, boolean exact) {
   static final ColumnScope ALL = single(null, null, true);
   private static final ColumnScope UNKNOWN = single(null, null, false);
 
@@ -51,33 +52,35 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
   /**
    * Empty unless the filter looks only at the names of columns, and so takes or leaves each whole.
    */
-  static Optional<ColumnScope> of(RowFilter filter) {
+  static Optional<ColumnScope> of(RowFilter filter, ServerFilters servers) {
     return switch (filter.getFilterCase()) {
       case FILTER_NOT_SET, PASS_ALL_FILTER -> Optional.of(ALL);
-      case CHAIN -> combined(filter.getChain().getFiltersList(), ColumnScope::intersect);
-      case INTERLEAVE -> combined(filter.getInterleave().getFiltersList(), ColumnScope::union);
-      case COLUMN_RANGE_FILTER -> Optional.of(ofRange(filter.getColumnRangeFilter()));
+      case CHAIN -> combined(filter.getChain().getFiltersList(), servers, ColumnScope::intersect);
+      case INTERLEAVE ->
+          combined(filter.getInterleave().getFiltersList(), servers, ColumnScope::union);
+      case COLUMN_RANGE_FILTER -> Optional.of(ofRange(filter.getColumnRangeFilter(), servers));
       case FAMILY_NAME_REGEX_FILTER ->
-          ByteRegex.literalOf(filter.getFamilyNameRegexFilterBytes())
+          new BigtableRegex(filter.getFamilyNameRegexFilterBytes())
+              .literal()
               .map(family -> single(family.toStringUtf8(), null, true))
               .or(() -> Optional.of(UNKNOWN));
       case COLUMN_QUALIFIER_REGEX_FILTER ->
-          ByteRegex.literalOf(filter.getColumnQualifierRegexFilter())
-              .map(qualifier -> single(null, qualifier, true))
-              .or(() -> Optional.of(UNKNOWN));
+          Optional.of(ofPattern(filter.getColumnQualifierRegexFilter(), servers));
       default -> Optional.empty();
     };
   }
 
   ColumnScope intersect(ColumnScope other) {
     if ((long) patterns.size() * other.patterns.size() > MAX_PATTERNS) {
-      return new ColumnScope(patterns, false);
+      return new ColumnScope(patterns, qualifiers, false);
     }
     return new ColumnScope(
-        patterns.stream()
-            .flatMap(own -> other.patterns.stream().flatMap(own::intersect))
-            .collect(toCollection(LinkedHashSet::new)),
-        exact && other.exact);
+            patterns.stream()
+                .flatMap(own -> other.patterns.stream().flatMap(own::intersect))
+                .collect(toCollection(LinkedHashSet::new)),
+            qualifiers,
+            exact && other.exact)
+        .narrowedBy(Optional.of(other.qualifiers));
   }
 
   ColumnScope union(ColumnScope other) {
@@ -86,7 +89,10 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
     }
     var both = new LinkedHashSet<>(patterns);
     both.addAll(other.patterns);
-    return new ColumnScope(both, exact && other.exact);
+    return new ColumnScope(
+        both,
+        qualifiers.orMore(other.qualifiers),
+        exact && other.exact && qualifiers.equals(other.qualifiers));
   }
 
   /** The same as the store can be asked for them. Empty if it must be asked for all. */
@@ -111,19 +117,33 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
 
   /** Whether the store would return just the columns that get through. */
   boolean isSelectedExactly() {
-    return exact && (equals(ALL) || !selectable().isEmpty());
+    return exact && (patterns.equals(ALL.patterns) || !selectable().isEmpty());
   }
 
-  private static ColumnScope ofRange(ColumnRange columns) {
+  /** Takes nothing for a filter that servers cannot be asked for. */
+  private ColumnScope narrowedBy(Optional<BytesFilter> filter) {
+    Optional<BytesFilter> both = filter.flatMap(qualifiers::and);
+    return new ColumnScope(patterns, both.orElse(qualifiers), exact && both.isPresent());
+  }
+
+  private static ColumnScope ofPattern(ByteString pattern, ServerFilters servers) {
+    return new BigtableRegex(pattern)
+        .literal()
+        .map(qualifier -> single(null, qualifier, true))
+        .orElseGet(() -> ALL.narrowedBy(servers.matching(pattern, Limits.MAX_QUALIFIER_BYTES)));
+  }
+
+  private static ColumnScope ofRange(ColumnRange columns, ServerFilters servers) {
     ByteInterval range = ByteInterval.of(columns);
     return range.holdsOnlyItsStart()
         ? single(columns.getFamilyName(), range.start(), true)
-        : single(columns.getFamilyName(), null, range.start().isEmpty() && range.end() == null);
+        : single(columns.getFamilyName(), null, true).narrowedBy(servers.within(range));
   }
 
   private static Optional<ColumnScope> combined(
-      List<RowFilter> filters, BinaryOperator<ColumnScope> how) {
-    List<ColumnScope> scopes = filters.stream().flatMap(filter -> of(filter).stream()).toList();
+      List<RowFilter> filters, ServerFilters servers, BinaryOperator<ColumnScope> how) {
+    List<ColumnScope> scopes =
+        filters.stream().flatMap(filter -> of(filter, servers).stream()).toList();
     return scopes.size() < filters.size()
         ? Optional.empty()
         : Optional.of(scopes.stream().reduce(how).orElse(ALL));
@@ -131,6 +151,6 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
 
   private static ColumnScope single(
       @Nullable String family, @Nullable ByteString qualifier, boolean exact) {
-    return new ColumnScope(Set.of(new NamePattern(family, qualifier)), exact);
+    return new ColumnScope(Set.of(new NamePattern(family, qualifier)), BytesFilter.ANY, exact);
   }
 }

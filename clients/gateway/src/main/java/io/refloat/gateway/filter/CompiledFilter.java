@@ -3,6 +3,7 @@ package io.refloat.gateway.filter;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Row;
+import io.refloat.filter.FilterMeter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ public final class CompiledFilter {
 
   private final Stage root;
   private final Pushdown pushdown;
+  private final ServerFilters servers;
   private final Set<String> families = new LinkedHashSet<>();
 
   /** One node of a filter. Its cells are in order, both before and after, and are not changed. */
@@ -59,13 +61,19 @@ public final class CompiledFilter {
   }
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
-  public CompiledFilter(RowFilter filter, FilterMeter meter) {
+  public CompiledFilter(RowFilter filter, ServerFilters servers, FilterMeter meter) {
+    this.servers = servers;
     root = FilterCompiler.compile(filter, meter, families::add);
-    pushdown = PushdownPlanner.plan(filter);
+    pushdown = PushdownPlanner.plan(filter, servers);
   }
 
   public Pushdown pushdown() {
     return pushdown;
+  }
+
+  /** Enough to tell whether the filter passes anything. */
+  public Pushdown pushdownForMatching() {
+    return pushdown.forMatching(servers);
   }
 
   /** Those that any part of it names exactly, which the table must have. A pattern names none. */

@@ -5,6 +5,7 @@ import static io.refloat.gateway.calls.CallStatuses.invalid;
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
+import io.refloat.filter.FilterMeter;
 import io.refloat.gateway.filter.CompiledFilter.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,8 +136,9 @@ final class FilterCompiler {
   }
 
   private Stage rowKey(ByteString pattern) {
-    var regex = ByteRegex.compile(pattern, meter);
-    return (cells, row) -> regex.matches(row.key, row.meter) ? cells : List.of();
+    var regex = new BigtableRegex(pattern).compile(meter);
+    return (cells, row) ->
+        regex.matches(row.key.asReadOnlyByteBuffer(), row.meter) ? cells : List.of();
   }
 
   private static Stage sample(double probability) {
@@ -146,7 +148,8 @@ final class FilterCompiler {
 
   private Stage family(String pattern) {
     require(!pattern.contains(":"), "family_name_regex_filter cannot contain ':'");
-    ByteRegex.literalOf(ByteString.copyFromUtf8(pattern))
+    new BigtableRegex(ByteString.copyFromUtf8(pattern))
+        .literal()
         .filter(name -> !name.isEmpty())
         .map(ByteString::toStringUtf8)
         .ifPresent(namedFamilies);
@@ -155,8 +158,8 @@ final class FilterCompiler {
   }
 
   private Stage matching(ByteString pattern, Function<LabeledCell, ByteString> part) {
-    var regex = ByteRegex.compile(pattern, meter);
-    return keeping((cell, spent) -> regex.matches(part.apply(cell), spent));
+    var regex = new BigtableRegex(pattern).compile(meter);
+    return keeping((cell, spent) -> regex.matches(part.apply(cell).asReadOnlyByteBuffer(), spent));
   }
 
   private Stage columnRange(ColumnRange columns) {

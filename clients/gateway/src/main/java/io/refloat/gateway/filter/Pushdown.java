@@ -3,6 +3,7 @@ package io.refloat.gateway.filter;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
+import io.refloat.client.Keys;
 import io.refloat.protocol.Limits;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ public record Pushdown(
     TimeInterval times,
     int versions,
     int firstColumns,
+    ContentFilters content,
     boolean decidesMatch) {
   /** All that a row has. */
   public static final Pushdown NONE = of(Set.of(), Integer.MAX_VALUE);
@@ -43,7 +45,12 @@ public record Pushdown(
                 .collect(Collectors.toSet());
     boolean wholeRow = named.contains(new ColumnName(ColumnName.ANY_FAMILY, null));
     return new Pushdown(
-        wholeRow ? Set.of() : named, TimeInterval.ALWAYS, versions, Integer.MAX_VALUE, false);
+        wholeRow ? Set.of() : named,
+        TimeInterval.ALWAYS,
+        versions,
+        Integer.MAX_VALUE,
+        ContentFilters.NONE,
+        false);
   }
 
   /** These cells, and every version of some more columns. */
@@ -55,7 +62,7 @@ public record Pushdown(
   }
 
   public Cells cells() {
-    Cells cells = Cells.NEWEST.versions(versions).firstColumns(firstColumns);
+    Cells cells = content.addTo(Cells.NEWEST.versions(versions).firstColumns(firstColumns));
     for (ColumnName column : columns) {
       cells =
           column.qualifier == null
@@ -72,8 +79,15 @@ public record Pushdown(
         : cells.between(times.first(), times.last() + 1);
   }
 
-  /** Enough to tell whether the filter passes anything. */
-  public Pushdown forMatching() {
-    return decidesMatch ? new Pushdown(columns, times, 1, 1, true) : this;
+  /** Every row that the filter can pass is among these. */
+  public Keys keys() {
+    return content.selectedKeys();
+  }
+
+  Pushdown forMatching(ServerFilters servers) {
+    ContentFilters fewest = servers == ServerFilters.ALL ? content.anyOneCell() : content;
+    return decidesMatch
+        ? new Pushdown(columns, times, content.looksAtValues() ? versions : 1, 1, fewest, true)
+        : this;
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.gateway.filter;
 
+import io.refloat.filter.FilterMeter;
+
 /** A meter that only adds up. */
 final class CountingMeter implements FilterMeter {
   long steps;

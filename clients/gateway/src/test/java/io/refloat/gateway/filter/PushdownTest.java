@@ -5,16 +5,22 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
+import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.Row;
+import io.refloat.filter.FilterMeter;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A filter must give the same from the cells that it asks the store for as from the whole row. */
 class PushdownTest {
@@ -24,16 +30,21 @@ class PushdownTest {
   private final Random random = new Random(3);
   private final FilterMeter meter = new CountingMeter();
 
-  @Test
-  void noFilterMissesACellThatTheStoreLeftOut() {
+  @ParameterizedTest
+  @EnumSource
+  void noFilterMissesACellThatTheStoreLeftOut(ServerFilters servers) {
     int narrowed = 0;
     for (int round = 0; round < 60_000; round++) {
       Filter filter = chain(3, true);
-      var compiled = new CompiledFilter(filter.toProto(), meter);
+      var compiled = new CompiledFilter(filter.toProto(), servers, meter);
       Row row = row();
       List<LabeledCell> expected = compiled.apply(row, meter);
       Row selected = select(row, compiled.pushdown());
-      Row forMatching = select(row, compiled.pushdown().forMatching());
+      Row forMatching = select(row, compiled.pushdownForMatching());
+      if (servers == ServerFilters.BASIC) {
+        assertThat(List.of(compiled.pushdown(), compiled.pushdownForMatching()))
+            .allMatch(it -> it.content().equals(ContentFilters.NONE));
+      }
 
       if (!compiled.apply(selected, meter).equals(expected)
           || compiled.apply(forMatching, meter).isEmpty() != expected.isEmpty()
@@ -59,18 +70,52 @@ class PushdownTest {
                     .filter(FILTERS.qualifier().exactMatch("q.\0")));
     Filter get = FILTERS.chain().filter(columns).filter(FILTERS.limit().cellsPerColumn(1));
 
-    assertThat(new CompiledFilter(get.toProto(), meter).pushdown())
+    assertThat(new CompiledFilter(get.toProto(), ServerFilters.ALL, meter).pushdown())
         .isEqualTo(
             new Pushdown(
                 Set.of(new ColumnName("a-1", null), new ColumnName("b", copyFromUtf8("q.\0"))),
                 TimeInterval.ALWAYS,
                 1,
                 Integer.MAX_VALUE,
+                ContentFilters.NONE,
                 true));
+  }
+
+  @Test
+  void aSliceOfSomeRowsIsLeftToTheServers() {
+    Filter slice =
+        FILTERS
+            .chain()
+            .filter(FILTERS.key().regex("host.7"))
+            .filter(FILTERS.qualifier().rangeWithinFamily("a").startClosed("q").endOpen("r"))
+            .filter(FILTERS.qualifier().regex("q.*x"))
+            .filter(FILTERS.limit().cellsPerRow(10))
+            .filter(FILTERS.value().strip());
+
+    assertThat(new CompiledFilter(slice.toProto(), ServerFilters.ALL, meter).pushdown().content())
+        .isEqualTo(
+            new ContentFilters(
+                new BigtableRegex(copyFromUtf8("host.7")),
+                new BytesFilter(
+                    new ByteInterval(copyFromUtf8("q"), copyFromUtf8("r")),
+                    new BigtableRegex(copyFromUtf8("q.*x"))),
+                BytesFilter.ANY,
+                10,
+                true,
+                true));
+  }
+
+  private static boolean passes(BytesFilter filter, ByteString bytes) {
+    return filter.interval().contains(bytes, new CountingMeter()) && matches(filter.regex(), bytes);
+  }
+
+  private static boolean matches(@Nullable BigtableRegex regex, ByteString bytes) {
+    return regex == null || bytes.toStringUtf8().matches(regex.pattern().toStringUtf8());
   }
 
   /** As the store's selection is defined. */
   private static Row select(Row row, Pushdown wanted) {
+    ContentFilters content = wanted.content();
     Map<ColumnName, List<Cell>> columns = new LinkedHashMap<>();
     for (Cell cell : row.cells()) {
       var column = new ColumnName(cell.family(), cell.qualifier());
@@ -79,15 +124,35 @@ class PushdownTest {
               || named.contains(column)
               || named.contains(new ColumnName(ColumnName.ANY_FAMILY, cell.qualifier()))
               || named.contains(new ColumnName(cell.family(), null)))
+          && matches(content.keys(), row.key())
+          && passes(content.qualifiers(), cell.qualifier())
           && wanted.times().contains(cell.timestampMicros())) {
         columns.computeIfAbsent(column, _ -> new ArrayList<>()).add(cell);
       }
     }
+    Map<String, Integer> counts = new HashMap<>();
     return new Row(
         row.key(),
         columns.values().stream()
+            .map(
+                versions ->
+                    versions.stream()
+                        .limit(wanted.versions())
+                        .filter(it -> passes(content.values(), it.value()))
+                        .toList())
+            .filter(versions -> !versions.isEmpty())
             .limit(wanted.firstColumns())
-            .flatMap(versions -> versions.stream().limit(wanted.versions()))
+            .flatMap(List::stream)
+            .filter(
+                it ->
+                    counts.merge(content.perFamily() ? it.family() : "", 1, Integer::sum)
+                        <= content.firstCells())
+            .map(
+                it ->
+                    content.omitValues()
+                        ? new Cell(
+                            it.family(), it.qualifier(), it.timestampMicros(), ByteString.EMPTY)
+                        : it)
             .toList());
   }
 
@@ -123,7 +188,12 @@ class PushdownTest {
           FILTERS.qualifier().rangeWithinFamily(letter()).startClosed(letter()).endClosed(letter());
       case 7 -> FILTERS.timestamp().range().of(from, from + random.nextInt(1, 3));
       case 8 -> FILTERS.timestamp().range().startClosed(from);
-      case 9 -> FILTERS.value().exactMatch(letter());
+      case 9 ->
+          switch (random.nextInt(4)) {
+            case 0 -> FILTERS.value().range().startClosed(letter()).endClosed(letter());
+            case 1 -> FILTERS.value().regex("[ab]?");
+            default -> FILTERS.value().exactMatch(letter());
+          };
       case 10, 11 -> FILTERS.limit().cellsPerColumn(random.nextInt(1, 3));
       case 12, 13 -> FILTERS.limit().cellsPerRow(random.nextInt(1, 4));
       case 14 -> FILTERS.offset().cellsPerRow(random.nextInt(3));

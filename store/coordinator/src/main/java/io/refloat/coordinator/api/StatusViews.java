@@ -92,6 +92,7 @@ final class StatusViews {
     var status =
         ClusterStatus.newBuilder()
             .setClusterId(storage.clusterId())
+            .setClusterVersion(state.version().active().number())
             .setStorageFull(space.isFull())
             .setStorageDetail(space.detail())
             .setGeneration(generation)

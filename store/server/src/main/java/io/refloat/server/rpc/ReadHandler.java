@@ -268,7 +268,9 @@ public final class ReadHandler {
 
     @Override
     public long parts() {
-      return partsOf(request.getSelection());
+      return partsOf(request.getSelection())
+          + request.getKeys().getRangesCount()
+          + (long) request.getKeys().getMasksCount();
     }
 
     @Override

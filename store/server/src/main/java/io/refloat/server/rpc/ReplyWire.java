@@ -73,6 +73,7 @@ final class ReplyWire {
           .setEpoch(cut.epoch())
           .setCounter(cut.counter())
           .setMicros(cut.micros())
+          .setCountedCells(cut.countedCells())
           .setSchema(cut.schema());
       if (cut.isWithinColumn()) {
         reply.getCutBuilder().setTimestampMicros(cut.timestamp());

@@ -24,6 +24,7 @@ import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySet;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.RowPosition;
@@ -99,7 +100,8 @@ final class RequestWire {
         selection.getRequiredFamiliesList(),
         new KeyRange(
             bytes("a qualifier", selection.getFromQualifier(), Limits.MAX_QUALIFIER_BYTES),
-            bytes("a qualifier", selection.getUntilQualifier(), Limits.MAX_QUALIFIER_BYTES)));
+            bytes("a qualifier", selection.getUntilQualifier(), Limits.MAX_QUALIFIER_BYTES)),
+        FilterWire.cells(selection));
   }
 
   static ScanSpec scan(ScanRequest request, int maxBytes) {
@@ -116,7 +118,8 @@ final class RequestWire {
         maxRows == 0 ? ROWS_PER_PAGE : Math.min(maxRows, ROWS_PER_PAGE),
         maxBytes,
         request.getAcceptsCutColumns(),
-        request.getReversed());
+        request.getReversed(),
+        request.hasKeys() ? FilterWire.keys(request.getKeys()) : KeySelection.ALL);
   }
 
   private static RowPosition position(RowPositionOrBuilder position) {
@@ -125,6 +128,7 @@ final class RequestWire {
         || position.getFamilyId() == Integer.MAX_VALUE
         || position.getEpoch() < 0
         || position.getCounter() < 0
+        || position.getCountedCells() < 0
         || position.getTimestampMicros() < 0
         || position.getMicros() < 0) {
       throw new InvalidRequestException("no scan was ever cut at that position");
@@ -136,7 +140,8 @@ final class RequestWire {
         position.getCounter(),
         position.getMicros(),
         position.getSchema(),
-        position.hasTimestampMicros() ? position.getTimestampMicros() : RowPosition.WHOLE_COLUMN);
+        position.hasTimestampMicros() ? position.getTimestampMicros() : RowPosition.WHOLE_COLUMN,
+        position.getCountedCells());
   }
 
   private static List<Mutation> mutations(ChangeOrBuilder change) {
@@ -264,7 +269,7 @@ final class RequestWire {
     return name;
   }
 
-  private static byte[] bytes(String what, ByteString bytes, int limit) {
+  static byte[] bytes(String what, ByteString bytes, int limit) {
     checkSize(what, bytes.size(), limit);
     if (bytes.size() < WORTH_SHARING_BYTES) {
       return bytes.toByteArray();
@@ -282,7 +287,7 @@ final class RequestWire {
   }
 
   /** An unsigned count, of which all beyond the range of an int mean the same. */
-  private static int saturated(int unsigned) {
+  static int saturated(int unsigned) {
     return unsigned < 0 ? Integer.MAX_VALUE : unsigned;
   }
 }

@@ -36,7 +36,13 @@ class UnknownFieldsTest {
 
   @Test
   void noPartOfAScanIsIgnored() throws TextFormat.ParseException {
-    String scan = "range { start: 'a' } selection { columns { family: 'f' } } after { epoch: 1 }";
+    String scan =
+        """
+        range { start: 'a' }
+        selection { columns { family: 'f' } qualifier_pattern {} value_pattern {} }
+        keys { ranges {} masks {} pattern {} }
+        after { epoch: 1 }
+        """;
     assertRefusedWhereverItIs(
         TextFormat.parse(scan, ScanRequest.class), it -> RequestWire.scan((ScanRequest) it, 1_000));
   }

@@ -286,8 +286,10 @@ public final class ReadScope {
     }
   }
 
-  /** Counts more, or less, of what a cursor holds. */
-  void adjustCursors(long bytes) {
+  /**
+   * Counts more, or less, of what a cursor or a filter holds. It is given back when the read ends.
+   */
+  public void adjustCursors(long bytes) {
     if (bytes > 0) {
       charge(bytes);
     } else {

@@ -9,6 +9,7 @@ package io.refloat.shard.model;
  * @param micros the time by which the first piece left out expired cells
  * @param schema the {@linkplain Schema#fingerprint fingerprint} of the first piece's schema
  * @param timestamp of the last version returned, if the column has more; or {@link #WHOLE_COLUMN}
+ * @param countedCells how many of the cells so far count towards a limit on cells
  */
 public record RowPosition(
     int family,
@@ -17,13 +18,14 @@ public record RowPosition(
     long counter,
     long micros,
     long schema,
-    long timestamp) {
+    long timestamp,
+    int countedCells) {
   public static final long WHOLE_COLUMN = -1;
 
   /** After all of a column. */
   public RowPosition(
       int family, byte[] qualifier, long epoch, long counter, long micros, long schema) {
-    this(family, qualifier, epoch, counter, micros, schema, WHOLE_COLUMN);
+    this(family, qualifier, epoch, counter, micros, schema, WHOLE_COLUMN, 0);
   }
 
   public boolean isWithinColumn() {

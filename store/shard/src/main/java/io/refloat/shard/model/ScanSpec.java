@@ -20,7 +20,8 @@ public record ScanSpec(
     int maxRows,
     int maxBytes,
     boolean cutsColumns,
-    boolean reversed) {
+    boolean reversed,
+    KeySelection keys) {
   public ScanSpec(
       KeyRange range,
       Selection selection,
@@ -28,7 +29,7 @@ public record ScanSpec(
       int maxRows,
       int maxBytes,
       boolean cutsColumns) {
-    this(range, selection, after, maxRows, maxBytes, cutsColumns, false);
+    this(range, selection, after, maxRows, maxBytes, cutsColumns, false, KeySelection.ALL);
   }
 
   public ScanSpec(

@@ -24,7 +24,8 @@ public record Selection(
     int maxColumns,
     boolean tellPicked,
     List<String> requiredFamilies,
-    KeyRange qualifiers) {
+    KeyRange qualifiers,
+    CellFilters filters) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
@@ -44,7 +45,8 @@ public record Selection(
         maxColumns,
         false,
         List.of(),
-        KeyRange.ALL);
+        KeyRange.ALL,
+        CellFilters.NONE);
   }
 
   /** Whether it would select a family of an {@code earlier} schema that this one has dropped. */
@@ -63,6 +65,15 @@ public record Selection(
 
   /** The same without its limit on columns. */
   public Selection withAllColumns() {
+    return withAllColumnsAnd(filters);
+  }
+
+  /** The same without its limits on columns and on cells. */
+  public Selection withAllCells() {
+    return withAllColumnsAnd(filters.withoutLimit());
+  }
+
+  private Selection withAllColumnsAnd(CellFilters others) {
     return new Selection(
         families,
         columns,
@@ -72,6 +83,7 @@ public record Selection(
         0,
         tellPicked,
         requiredFamilies,
-        qualifiers);
+        qualifiers,
+        others);
   }
 }

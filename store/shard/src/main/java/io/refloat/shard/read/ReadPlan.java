@@ -4,6 +4,7 @@ import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.expiry.Expiry;
+import io.refloat.shard.model.CellFilters;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
@@ -122,6 +123,18 @@ public final class ReadPlan {
 
   boolean isTooNew(long timestamp) {
     return selection.untilMicros() != 0 && timestamp >= selection.untilMicros();
+  }
+
+  CellFilters filters() {
+    return selection.filters();
+  }
+
+  boolean omitsValues() {
+    return selection.filters().omitValues();
+  }
+
+  int maxCells() {
+    return filters().maxCells() == 0 ? Integer.MAX_VALUE : filters().maxCells();
   }
 
   boolean tellsPicked() {

@@ -25,9 +25,10 @@ public final class Reads {
       ReadPlan plan,
       long maxBytes,
       ReadScope scope) {
+    var matcher = new CellMatcher(plan.filters(), new FilterWork(scope));
     plan.narrow(sources);
     var cursor = new MergedCursor(sources, beforeRow);
-    return new RowReader(cursor, plan, beforeRow, maxBytes, scope).read();
+    return new RowReader(cursor, plan, matcher, beforeRow, maxBytes, scope).read();
   }
 
   /**
@@ -48,23 +49,25 @@ public final class Reads {
       ReadScope scope) {
     KeyRange range = scan.range().intersect(shard);
     StoredCell start = StoredCell.beforeRow(range.start());
-    if (!scan.reversed()) {
-      plan.narrow(sources); // in reverse, each row would skip the same blocks again
-    }
-    RowWalk walk =
-        scan.reversed()
-            ? new RowWalk.Reverse(sources, range, scope)
-            : new RowWalk.Forward(sources, range);
+    var work = new FilterWork(scope);
+    var keys = new KeyMatcher(scan.keys(), work);
+    var matcher = new CellMatcher(plan.filters(), work);
+    long compiling = work.moves();
+    RowWalk walk = walk(sources, range, scan, plan, scope);
     List<ResultRow> rows = new ArrayList<>();
     long bytes = 0;
     StoredCell cell;
     while ((cell = walk.nextRow()) != null) {
       boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
-      if (full || walk.moves() >= maxMoves) {
+      if (full || walk.moves() + work.moves() - compiling >= maxMoves) {
         return new Page(rows, walk.resumeWith(cell.copyRow()));
       }
 
-      var reader = new RowReader(walk.cursor(), plan, cell, scan.maxBytes(), scope);
+      if (!keys.acceptsRowOf(cell)) {
+        walk.seekWanted(keys);
+        continue;
+      }
+      var reader = new RowReader(walk.cursor(), plan, matcher, cell, scan.maxBytes(), scope);
       if (scan.after() != null && cell.hasRowOf(start)) {
         reader.resume(scan.after());
       }
@@ -84,16 +87,27 @@ public final class Reads {
         }
       }
     }
-    return new Page(rows, beyond(range, scan));
+    return new Page(rows, beyond(range, scan, keys));
+  }
+
+  private static RowWalk walk(
+      List<CellCursor> sources, KeyRange range, ScanSpec scan, ReadPlan plan, ReadScope scope) {
+    if (scan.reversed()) {
+      return new RowWalk.Reverse(sources, range, scope);
+    }
+    plan.narrow(sources); // in reverse, each row would skip the same blocks again
+    return new RowWalk.Forward(sources, range);
   }
 
   /**
    * Where a scan goes on once it has seen {@code covered}, its part of one shard; null if nowhere.
    */
-  private static byte @Nullable [] beyond(KeyRange covered, ScanSpec scan) {
+  private static byte @Nullable [] beyond(KeyRange covered, ScanSpec scan, KeyMatcher keys) {
     if (scan.reversed()) {
-      return Arrays.equals(covered.start(), scan.range().start()) ? null : covered.start();
+      byte[] end = keys.endBelow(covered.start());
+      return end != null && Arrays.compareUnsigned(end, scan.range().start()) > 0 ? end : null;
     }
-    return Arrays.equals(covered.end(), scan.range().end()) ? null : covered.end();
+    byte[] start = covered.end().length == 0 ? null : keys.firstFrom(covered.end());
+    return start != null && scan.range().contains(start) ? start : null;
   }
 }

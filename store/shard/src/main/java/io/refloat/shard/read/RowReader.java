@@ -34,8 +34,11 @@ final class RowReader {
   /** A charge takes two locks, so small cells are charged for together. */
   private static final int MOST_UNCHARGED_BYTES = 16 << 10;
 
+  private static final byte[] NO_VALUE = {};
+
   private final MergedCursor cursor;
   private final ReadPlan plan;
+  private final CellMatcher matcher;
   private final StoredCell row;
   private final long maxBytes;
   private final ReadScope scope;
@@ -55,15 +58,26 @@ final class RowReader {
   private long bytes;
   private long uncharged;
   private int columns;
+
+  /** Towards the limit on cells, with those of earlier pieces. */
+  private int countedCells;
+
   private long deadCells;
   private boolean cut;
   private boolean cutWithinColumn;
 
   /** The row is cut once it holds {@code maxBytes}: between two columns, unless the plan says. */
-  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, ReadScope scope) {
+  RowReader(
+      MergedCursor cursor,
+      ReadPlan plan,
+      CellMatcher matcher,
+      StoredCell row,
+      long maxBytes,
+      ReadScope scope) {
     this.scope = scope;
     this.cursor = cursor;
     this.plan = plan;
+    this.matcher = matcher;
     this.row = row.beforeFamily(StoredCell.NO_FAMILY);
     this.maxBytes = maxBytes;
 
@@ -75,6 +89,8 @@ final class RowReader {
     StoredCell column = row.beforeColumn(position.family(), position.qualifier());
     resumeAt = position.isWithinColumn() ? column : column.afterAllOf(CellType.PUT);
     resumed = position;
+    lastFamily = position.family();
+    countedCells = position.countedCells();
     if (position.epoch() != 0) {
       asOf = new Sequence(position.epoch(), position.counter());
     }
@@ -96,7 +112,8 @@ final class RowReader {
         first.counter(),
         plan.expiry().now().micros(),
         plan.expiry().fingerprint(),
-        cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN);
+        cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN,
+        plan.filters().maxCells() == 0 ? 0 : countedCells);
   }
 
   ResultRow read() {
@@ -134,15 +151,18 @@ final class RowReader {
     }
     var versions = new VersionFilter(part.family());
     StoredCell cell;
-    while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
+    while (!isDone() && hasRoomIn(family) && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();
       byte[] qualifier = cell.copyQualifier();
-      byte[] wanted = plan.qualifierFrom(part, qualifier);
+      byte[] named = plan.qualifierFrom(part, qualifier);
+      byte[] wanted = named == null ? null : matcher.qualifierFrom(named);
       if (wanted == null) {
         return;
       }
       if (!Arrays.equals(wanted, qualifier)) {
         cursor.seek(row.beforeColumn(family, wanted));
+      } else if (!matcher.acceptsQualifier(qualifier)) {
+        cursor.seek(cell.afterScopeOf(CellType.DELETE_COLUMN));
       } else {
         StoredCell end = cell.afterScopeOf(CellType.DELETE_COLUMN);
         var column = new Column(part.family().name(), qualifier);
@@ -151,7 +171,6 @@ final class RowReader {
         readVersions(part, versions, column, end, passTombstones(CellType.DELETE_COLUMN, deleted));
         if (cells.size() > before) {
           columns++;
-          lastFamily = family;
         }
         cursor.seek(end);
       }
@@ -181,19 +200,21 @@ final class RowReader {
       if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
         deadCells++;
       } else if (!plan.isTooNew(cell.timestamp())) {
-        cutWithinColumn =
-            plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
-        if (full || cutWithinColumn) {
-          cut = true;
-          break;
-        }
         taken++;
-        if (returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom) {
+        boolean isNew = returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom;
+        if (isNew && matcher.acceptsValueOf(cell)) {
+          cutWithinColumn =
+              plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
+          cut = full || cutWithinColumn;
+          if (cut) {
+            break;
+          }
+          count(cell.family());
           take(column, cell);
         }
       }
 
-      if (versions.isExhausted() || taken == plan.maxVersions()) {
+      if (versions.isExhausted() || taken == plan.maxVersions() || !hasRoomIn(cell.family())) {
         break;
       }
       cursor.next();
@@ -212,11 +233,27 @@ final class RowReader {
         : RowPosition.WHOLE_COLUMN;
   }
 
+  private void count(int family) {
+    countedCells = countedIn(family) + 1;
+    lastFamily = family;
+  }
+
+  private int countedIn(int family) {
+    return plan.filters().perFamily() && family != lastFamily ? 0 : countedCells;
+  }
+
+  private boolean hasRoomIn(int family) {
+    return countedIn(family) < plan.maxCells();
+  }
+
   private void take(Column column, StoredCell put) {
     charge(put);
     add(
         new ResultCell(
-            column, put.timestamp(), put.copyValue(), plan.tellsPicked() && put.isPicked()));
+            column,
+            put.timestamp(),
+            plan.omitsValues() ? NO_VALUE : put.copyValue(),
+            plan.tellsPicked() && put.isPicked()));
   }
 
   private void noteMoves() {
@@ -242,7 +279,8 @@ final class RowReader {
   /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */
   private void charge(StoredCell cell) {
     int key = cells.isEmpty() ? row.rowTo() - row.rowFrom() : 0;
-    uncharged += HEAP_PER_CELL + 2L * (key + cell.columnBytes());
+    int omitted = plan.omitsValues() ? cell.valueBytes() : 0;
+    uncharged += HEAP_PER_CELL + 2L * (key + cell.columnBytes() - omitted);
     if (uncharged >= MOST_UNCHARGED_BYTES) {
       settle();
     }
@@ -277,6 +315,9 @@ final class RowReader {
   }
 
   private boolean isDone() {
-    return cut || changed || columns == plan.maxColumns();
+    return cut
+        || changed
+        || columns == plan.maxColumns()
+        || (countedCells >= plan.maxCells() && !plan.filters().perFamily());
   }
 }

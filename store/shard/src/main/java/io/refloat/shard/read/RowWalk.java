@@ -1,5 +1,8 @@
 package io.refloat.shard.read;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.MergedCursor;
@@ -21,6 +24,9 @@ sealed interface RowWalk {
    */
   @Nullable StoredCell nextRow();
 
+  /** Has the next move also pass the rows after the present one that {@code keys} rules out. */
+  void seekWanted(KeyMatcher keys);
+
   /** At the start of that row. */
   MergedCursor cursor();
 
@@ -35,6 +41,7 @@ sealed interface RowWalk {
     private final MergedCursor cursor;
     private final KeyRange range;
     private @Nullable StoredCell afterRow;
+    private boolean ended;
 
     Forward(List<CellCursor> sources, KeyRange range) {
       this.cursor = new MergedCursor(sources, StoredCell.beforeRow(range.start()));
@@ -43,6 +50,9 @@ sealed interface RowWalk {
 
     @Override
     public @Nullable StoredCell nextRow() {
+      if (ended) {
+        return null;
+      }
       if (afterRow != null) {
         cursor.seek(afterRow);
       }
@@ -52,6 +62,17 @@ sealed interface RowWalk {
       }
       afterRow = cell.afterScopeOf(CellType.DELETE_ROW);
       return cell;
+    }
+
+    @Override
+    public void seekWanted(KeyMatcher keys) {
+      byte[] present = requireNonNull(afterRow).copyRow();
+      byte[] next = keys.firstFrom(present);
+      if (next == null || !range.contains(next)) {
+        ended = true;
+      } else if (!Arrays.equals(next, present)) {
+        afterRow = StoredCell.beforeRow(next);
+      }
     }
 
     @Override
@@ -110,6 +131,20 @@ sealed interface RowWalk {
       inRow = next.getValue();
       cursor = new MergedCursor(inRow, row);
       return row;
+    }
+
+    @Override
+    public void seekWanted(KeyMatcher keys) {
+      byte[] end = requireNonNullElse(keys.endBelow(row.copyRow()), range.start());
+      if (Arrays.compareUnsigned(end, range.start()) <= 0) {
+        inRow.clear();
+        byNextRow.clear();
+        return;
+      }
+      Map<byte[], List<CellCursor>> passed = byNextRow.tailMap(end);
+      passed.values().forEach(inRow::addAll);
+      passed.clear();
+      row = StoredCell.beforeRow(end);
     }
 
     private void rewind(CellCursor source) {

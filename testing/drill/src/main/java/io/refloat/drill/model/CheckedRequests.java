@@ -12,6 +12,7 @@ import io.refloat.drill.history.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,27 @@ final class CheckedRequests {
     }
   }
 
+  void getAll(List<OwnedRow> rows, DrawnSelection asked) {
+    long sent = ledger.now();
+    try {
+      List<Optional<Row>> got =
+          table.getAll(rows.stream().map(row -> row.key).toList(), asked.toCells());
+      Interval during = ledger.since(sent);
+      for (int i = 0; i < rows.size(); i++) {
+        OwnedRow row = rows.get(i);
+        check(
+            row,
+            row.expected,
+            "getAll",
+            asked,
+            got.get(i).map(Row::cells).orElse(List.of()),
+            during);
+      }
+    } catch (RefloatException e) {
+      excuse(e, asked.familiesNamed(), sent);
+    }
+  }
+
   /**
    * Scans neighbouring rows whole.
    *
@@ -73,12 +95,14 @@ final class CheckedRequests {
    */
   void scan(
       List<OwnedRow> rows,
+      FilterChooser.DrawnKeys wanted,
       Set<ByteString> unknown,
       DrawnSelection asked,
       int limit,
       boolean reversed) {
     long sent = ledger.now();
-    var scan = Scan.range(rows.getFirst().key, Scan.row(rows.getLast().key).end());
+    var scan =
+        Scan.range(rows.getFirst().key, Scan.row(rows.getLast().key).end()).where(wanted.keys());
     scan = reversed ? scan.inReverse() : scan;
     NavigableMap<ByteString, List<Cell>> got;
     try {
@@ -89,7 +113,7 @@ final class CheckedRequests {
     }
     Interval during = ledger.since(sent);
     var strangers = new TreeMap<>(got);
-    for (OwnedRow row : rows) {
+    for (OwnedRow row : wanted.rows()) {
       if (got.size() < limit || got.ceilingKey(row.key) != null) {
         check(row, row.expected, "scan", asked, got.getOrDefault(row.key, List.of()), during);
       }

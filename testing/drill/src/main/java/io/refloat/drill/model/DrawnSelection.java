@@ -14,13 +14,31 @@ record DrawnSelection(
     List<Columns.Name> columns,
     int versions,
     Interval timestamps,
-    int firstColumns) {
+    int firstColumns,
+    DrawnFilters filters) {
   static final Interval ANY_TIME = new Interval(0, Long.MAX_VALUE);
   static final DrawnSelection EVERYTHING =
       new DrawnSelection(List.of(), List.of(), Integer.MAX_VALUE, ANY_TIME, 0);
 
+  DrawnSelection(
+      List<String> families,
+      List<Columns.Name> columns,
+      int versions,
+      Interval timestamps,
+      int firstColumns) {
+    this(families, columns, versions, timestamps, firstColumns, DrawnFilters.NONE);
+  }
+
+  DrawnSelection with(DrawnFilters others) {
+    return new DrawnSelection(families, columns, versions, timestamps, firstColumns, others);
+  }
+
+  DrawnSelection withVersions(int count) {
+    return new DrawnSelection(families, columns, count, timestamps, firstColumns, filters);
+  }
+
   Cells toCells() {
-    Cells cells = Cells.NEWEST.versions(versions);
+    Cells cells = filters.addTo(Cells.NEWEST.versions(versions));
     for (String family : families) {
       cells = cells.family(family);
     }
@@ -34,9 +52,11 @@ record DrawnSelection(
   }
 
   boolean includes(Columns.Name column) {
-    return (families.isEmpty() && columns.isEmpty())
-        || families.contains(column.family())
-        || columns.contains(column);
+    boolean named =
+        (families.isEmpty() && columns.isEmpty())
+            || families.contains(column.family())
+            || columns.contains(column);
+    return named && filters.includesQualifier(column.qualifier());
   }
 
   Stream<String> familiesNamed() {
@@ -47,12 +67,13 @@ record DrawnSelection(
   public String toString() {
     return equals(EVERYTHING)
         ? "everything"
-        : "%s%s, %d versions%s%s"
+        : "%s%s, %d versions%s%s%s"
             .formatted(
                 families,
                 columns,
                 versions,
                 timestamps.equals(ANY_TIME) ? "" : " in " + timestamps,
-                firstColumns == 0 ? "" : ", first " + firstColumns);
+                firstColumns == 0 ? "" : ", first " + firstColumns,
+                filters.equals(DrawnFilters.NONE) ? "" : ", " + filters);
   }
 }

@@ -54,6 +54,10 @@ final class ExpectedColumn {
 
   /** Checks what a read gave, newest first, and settles what was in doubt. */
   void observe(Columns.Name name, List<Cell> cells, DrawnSelection asked) {
+    if (asked.filters().omitValues()) {
+      observeTimestamps(name, cells, asked);
+      return;
+    }
     var seen = new ArrayList<ExpectedVersion>();
     for (Cell cell : cells) {
       ExpectedVersion version = find(name, cell);
@@ -63,7 +67,7 @@ final class ExpectedColumn {
         throw mismatch(Promise.LATEST_WRITE, name, "its versions came in the wrong order");
       }
       seen.add(version);
-      if (seen.size() > asked.versions() || !asked.timestamps().contains(cell.timestampMicros())) {
+      if (seen.size() > asked.versions() || !isAskedFor(version, cell, asked)) {
         throw mismatch(Promise.SELECTED_CELLS, name, version + " was not asked for");
       }
     }
@@ -73,6 +77,32 @@ final class ExpectedColumn {
       }
       versions.remove(missing);
     }
+  }
+
+  /** Without its value a cell could be one of several versions, so this settles nothing. */
+  private void observeTimestamps(Columns.Name name, List<Cell> cells, DrawnSelection asked) {
+    for (Cell cell : cells) {
+      if (!cell.value().isEmpty()
+          || cells.size() > asked.versions()
+          || those(
+                  it ->
+                      it.timestamp.contains(cell.timestampMicros()) && isAskedFor(it, cell, asked))
+              .isEmpty()) {
+        throw mismatch(
+            Promise.SELECTED_CELLS,
+            name,
+            "@" + cell.timestampMicros() + " is not as it was asked for");
+      }
+    }
+    int due = those(it -> !it.possiblyHidden && isDue(it, List.of(), asked)).size();
+    if (cells.size() < Math.min(due, asked.versions())) {
+      throw mismatch(Promise.LATEST_WRITE, name, "only " + cells.size() + " versions came");
+    }
+  }
+
+  private static boolean isAskedFor(ExpectedVersion version, Cell cell, DrawnSelection asked) {
+    return asked.timestamps().contains(cell.timestampMicros())
+        && asked.filters().includesValue(version.value);
   }
 
   ExpectedColumn copy() {
@@ -85,6 +115,7 @@ final class ExpectedColumn {
   private static boolean isDue(
       ExpectedVersion version, List<ExpectedVersion> seen, DrawnSelection asked) {
     return asked.timestamps().intersect(version.timestamp).equals(version.timestamp)
+        && asked.filters().includesValue(version.value)
         && (seen.size() < asked.versions() || version.isCertainlyNewerThan(seen.getLast()));
   }
 

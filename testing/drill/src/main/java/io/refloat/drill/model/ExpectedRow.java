@@ -74,13 +74,33 @@ final class ExpectedRow {
     }
     got.keySet().forEach(this::column);
     var due = limited ? columns.headMap(got.lastEntry().getKey(), true) : columns;
+    Map<String, Columns.Name> lastOfFull =
+        lastOfFullFamilies(cells, asked.filters().cellsPerFamily());
     due.forEach(
         (name, column) -> {
-          if (asked.includes(name)) {
-            column.observe(name, got.getOrDefault(name, List.of()), asked);
+          Columns.Name last = lastOfFull.get(name.family());
+          if (asked.includes(name) && (last == null || name.compareTo(last) <= 0)) {
+            List<Cell> versions = got.getOrDefault(name, List.of());
+            int fewer = Math.min(versions.size(), asked.versions());
+            column.observe(name, versions, name.equals(last) ? asked.withVersions(fewer) : asked);
             column.versions().forEach(this::notePicked);
           }
         });
+  }
+
+  /** The last column of each family that has reached the limit on cells. */
+  private static Map<String, Columns.Name> lastOfFullFamilies(List<Cell> cells, int limit) {
+    var counts = new HashMap<String, Integer>();
+    var last = new HashMap<String, Columns.Name>();
+    for (Cell cell : cells) {
+      if (last.containsKey(cell.family())) {
+        throw new Mismatch(Promise.SELECTED_CELLS, "too many cells of " + cell.family());
+      }
+      if (counts.merge(cell.family(), 1, Integer::sum) == limit) {
+        last.put(cell.family(), Columns.Name.of(cell));
+      }
+    }
+    return last;
   }
 
   /** The versions that a column may have. */

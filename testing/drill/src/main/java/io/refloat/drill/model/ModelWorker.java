@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,7 @@ final class ModelWorker {
   private final ModelLedger ledger;
   private final RandomGenerator random;
   private final RequestChooser chooser;
+  private final FilterChooser filters;
   private final CheckedRequests requests;
   private final List<OwnedRow> rows = new ArrayList<>();
   private final Set<ByteString> givenUp = new HashSet<>();
@@ -46,6 +48,7 @@ final class ModelWorker {
     this.ledger = ledger;
     this.random = random;
     chooser = new RequestChooser(random, ledger::now);
+    filters = new FilterChooser(new SplittableRandom(plan.seed() + number));
     requests = new CheckedRequests(handle, table.schema, ledger);
     for (int slot = 0; slot < ModelPlan.SLOTS; slot++) {
       rows.add(newRow(slot));
@@ -84,18 +87,30 @@ final class ModelWorker {
     } else if (percent < 58) {
       giveUpUnless(writeAndGet(row), row);
     } else if (percent < 80) {
-      requests.get(row, chooser.selection(row));
+      get(row, filters.narrow(chooser.selection(row)));
     } else if (percent < 88) {
       int first = rows.indexOf(row);
       List<OwnedRow> range = rows.subList(first, random.nextInt(first, rows.size()) + 1);
       requests.scan(
           range,
+          filters.keys(range),
           givenUp,
-          chooser.selection(row),
+          filters.narrow(chooser.selection(row)),
           chooser.oneOf(List.of(1, 2, 100)),
           /* reversed= */ percent >= 85);
     } else {
-      requests.readInPieces(row, chooser.selection(row), piece -> disturb(row, piece));
+      requests.readInPieces(
+          row, filters.narrow(chooser.selection(row)), piece -> disturb(row, piece));
+    }
+  }
+
+  private void get(OwnedRow row, DrawnSelection asked) {
+    if (filters.oneIn(4)) {
+      requests.getAll(
+          rows.reversed().stream().filter(it -> it.equals(row) || filters.oneIn(2)).toList(),
+          asked);
+    } else {
+      requests.get(row, asked);
     }
   }
 

@@ -8,6 +8,7 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Output;
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
+import io.refloat.client.Regex;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
@@ -27,16 +28,39 @@ final class Reading {
   private List<String> columns = new ArrayList<>();
 
   @Option(
-      names = "--from-qualifier",
+      names = "--qualifier-from",
       paramLabel = "Q",
       description = "Only the columns from this one on, in each family.")
   private String fromQualifier = "";
 
   @Option(
-      names = "--until-qualifier",
+      names = "--qualifier-to",
       paramLabel = "Q",
       description = "Only the columns before this one, in each family.")
   private String untilQualifier = "";
+
+  @Option(
+      names = "--qualifier-regex",
+      paramLabel = "RE",
+      description = "Only the columns with a match of this RE2 pattern in their qualifier.")
+  private @Nullable String qualifierRegex;
+
+  @Option(
+      names = "--value-regex",
+      paramLabel = "RE",
+      description = "Only the cells with a match of this RE2 pattern in their value.")
+  private @Nullable String valueRegex;
+
+  @Option(
+      names = "--cells-per-row",
+      paramLabel = "N",
+      description = "Only the first cells of each row.")
+  private @Nullable Integer cellsPerRow;
+
+  @Option(
+      names = "--keys-only",
+      description = "Only the key of each row that has any of those cells.")
+  private boolean keysOnly;
 
   @Option(names = "--versions", paramLabel = "N", description = "Of each cell. Default: 1.")
   private @Nullable Integer versions;
@@ -61,8 +85,9 @@ final class Reading {
 
   private record PrintedCell(String row, String column, String value, long timestampMicros) {}
 
-  /** Prints cells as they come, and returns how many there were. */
-  long print(Table table, Scan scan, Output output) {
+  private record PrintedKey(String row) {}
+
+  private Cells cells() {
     Cells cells =
         Cells.NEWEST
             .versions(versions == null ? 1 : versions)
@@ -73,11 +98,26 @@ final class Reading {
     for (String column : columns) {
       cells = ColumnName.parse(column).addTo(cells);
     }
+    if (qualifierRegex != null) {
+      cells = cells.qualifiersMatching(Regex.anywhere(qualifierRegex));
+    }
+    if (valueRegex != null) {
+      cells = cells.valuesMatching(Regex.anywhere(valueRegex));
+    }
+    if (cellsPerRow != null) {
+      cells = cells.firstCells(cellsPerRow);
+    }
+    return keysOnly ? cells.keysOnly() : cells;
+  }
+
+  /** Prints cells as they come, and returns how many there were. */
+  long print(Table table, Scan scan, Output output) {
     long count = 0;
     try {
-      for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells))) {
+      for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells()))) {
+        String key = escape(row.key());
         for (Cell cell : row.cells()) {
-          print(row.key(), cell, count++, output);
+          print(key, cell, count++, output);
         }
       }
     } finally {
@@ -91,16 +131,20 @@ final class Reading {
     return count;
   }
 
-  private void print(ByteString key, Cell cell, long position, Output output) {
+  private void print(String key, Cell cell, long position, Output output) {
     var printed =
         new PrintedCell(
-            escape(key),
+            key,
             cell.family() + ":" + escape(cell.qualifier()),
             escape(cell.value()),
             cell.timestampMicros());
     PrintStream out = output.stream();
     if (output.json()) {
-      out.print((position == 0 ? "[\n" : ",\n") + Output.toJson(printed));
+      out.print(
+          (position == 0 ? "[\n" : ",\n")
+              + Output.toJson(keysOnly ? new PrintedKey(key) : printed));
+    } else if (keysOnly) {
+      out.println(key);
     } else if (tsv) {
       // Without their timestamps, an import would take the versions of a cell for one.
       String mark = cell.picked() ? CellLines.PICKED : "";

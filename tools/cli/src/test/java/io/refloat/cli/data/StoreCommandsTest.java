@@ -391,8 +391,36 @@ class StoreCommandsTest {
     assertThat(importInto("wide", cells).exitCode()).isZero();
     assertThat(succeed("scan wide --tsv").out().equals(cells)).isTrue();
     assertThat(succeed("get wide row --column m:00054321").out()).hasLineCount(1);
-    assertThat(succeed("get wide row --from-qualifier 0005432 --until-qualifier 0005433").out())
+    assertThat(succeed("get wide row --qualifier-from 0005432 --qualifier-to 0005433").out())
         .hasLineCount(10);
+  }
+
+  @Test
+  void scansAreFilteredAcrossShardsInEitherDirection() {
+    succeed("table create hosts --family m --shards 4");
+    String cells =
+        IntStream.range(0, 16 * 30)
+            .mapToObj(i -> "%x/h%d\tm:q%d\tv%d\n".formatted(i / 30, i / 3 % 10, i % 3, i))
+            .collect(joining());
+    assertThat(importInto("hosts", cells).exitCode()).isZero();
+    List<String> seventh = IntStream.range(0, 16).mapToObj("%x/h7"::formatted).toList();
+
+    for (String keys : List.of("--key-regex h7", "--key-regex ^./h7$", "--key-mask ?/h7")) {
+      assertThat(succeed("scan hosts --keys-only " + keys).out().lines()).isEqualTo(seventh);
+      assertThat(succeed("scan hosts --keys-only --reverse " + keys).out().lines())
+          .isEqualTo(seventh.reversed());
+    }
+    assertThat(
+            succeed("scan hosts --keys-only --prefix e/h1 --prefix 1/h2 --prefix e/h1")
+                .out()
+                .lines())
+        .containsExactly("1/h2", "e/h1");
+    assertThat(
+            succeed(
+                    "scan hosts --tsv --value-regex ^v47[5-9] --qualifier-regex [12] --cells-per-row 1")
+                .out()
+                .lines())
+        .containsExactly("f/h8\tm:q1\tv475", "f/h9\tm:q1\tv478");
   }
 
   @Test

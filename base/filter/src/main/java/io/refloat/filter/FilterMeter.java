@@ -1,4 +1,4 @@
-package io.refloat.gateway.filter;
+package io.refloat.filter;
 
 /** Is told what a filter costs, and stops it by throwing. */
 public interface FilterMeter {

@@ -1,6 +1,4 @@
-package io.refloat.gateway.filter;
-
-import static io.refloat.gateway.calls.CallStatuses.invalid;
+package io.refloat.filter;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * \C}, and no mode for bytes. Mistakes of syntax are left for it to find.
  */
 final class RegexScreen {
-  private static final long MAX_INSTRUCTIONS = 60_000;
 
   /** A Unicode class is one instruction with hundreds of ranges. */
   private static final int UNICODE_CLASS_WEIGHT = 50;
@@ -34,6 +31,7 @@ final class RegexScreen {
   private static final Pattern CODE_POINT = Pattern.compile("\\\\x\\{0*+([0-9a-fA-F]*+)}");
 
   private final String pattern;
+  private final long maxInstructions;
   private final StringBuilder translated = new StringBuilder();
   private final Deque<Long> groupStarts = new ArrayDeque<>();
   private int at;
@@ -47,7 +45,8 @@ final class RegexScreen {
   /** The size of what a repeat here would repeat. */
   private long operand;
 
-  RegexScreen(String pattern) {
+  RegexScreen(String pattern, long maxInstructions) {
+    this.maxInstructions = maxInstructions;
     this.pattern = pattern;
     while (at < pattern.length()) {
       if (pattern.startsWith("\\C", at)) {
@@ -66,8 +65,10 @@ final class RegexScreen {
             pattern.charAt(start) == '['
                 || IGNORE_CASE.matcher(pattern).region(start, pattern.length()).lookingAt();
       }
-      if (instructions > MAX_INSTRUCTIONS) {
-        throw invalid("a regular expression is too large once its repeats are written out");
+      if (instructions > maxInstructions) {
+        throw new InvalidFilterException(
+            "a regular expression is too large once its repeats are written out: it may have about %d characters then"
+                .formatted(maxInstructions));
       }
     }
   }
@@ -89,6 +90,11 @@ final class RegexScreen {
       done = start;
     }
     return marked.append(translated, done, translated.length()).toString();
+  }
+
+  /** Whether it has a bar outside every group. */
+  boolean hasOuterAlternatives() {
+    return groupsWithAlternatives.contains(0L);
   }
 
   /** No fewer than the program will have. */
@@ -156,7 +162,8 @@ final class RegexScreen {
         weight += readCharacter() - 1;
       } else if (pattern.charAt(at - 1) == '-') {
         // Its bracket may end a range, and then the class ends earlier than it seems to.
-        throw invalid("in a regular expression's class, a name cannot follow '-'");
+        throw new InvalidFilterException(
+            "in a regular expression's class, a name cannot follow '-'");
       } else {
         at = named.end();
       }
@@ -171,7 +178,8 @@ final class RegexScreen {
     if (code.lookingAt()) {
       // Besides, RE2/J never finishes folding the case of some such characters.
       if (code.group(1).length() > 2) {
-        throw invalid("a regular expression matches bytes, and " + code.group() + " is none");
+        throw new InvalidFilterException(
+            "a regular expression matches bytes, and " + code.group() + " is none");
       }
       at = code.end();
       return 1;
@@ -198,10 +206,10 @@ final class RegexScreen {
     return token.matcher(pattern).region(at, pattern.length());
   }
 
-  private static long count(@Nullable String digits) {
+  private long count(@Nullable String digits) {
     if (digits == null || digits.isEmpty()) {
       return 0;
     }
-    return digits.length() > 6 ? MAX_INSTRUCTIONS : Long.parseLong(digits);
+    return digits.length() > 6 ? maxInstructions : Long.parseLong(digits);
   }
 }

@@ -1,0 +1,12 @@
+package io.refloat.filter;
+
+/** What a server spends on one pattern. A gateway matches larger ones itself. */
+public final class ServerPatternLimits {
+  /** Compiling cannot be interrupted, and this many take some milliseconds. */
+  public static final long MAX_INSTRUCTIONS = 10_000;
+
+  /** Instructions times bytes. It allows a pattern of a hundred on the largest value. */
+  public static final long MAX_STEPS_PER_MATCH = 1L << 30;
+
+  private ServerPatternLimits() {}
+}

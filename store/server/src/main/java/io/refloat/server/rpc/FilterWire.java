@@ -1,0 +1,73 @@
+package io.refloat.server.rpc;
+
+import static io.refloat.server.rpc.RequestWire.bytes;
+import static io.refloat.server.rpc.RequestWire.requireKnown;
+
+import io.refloat.filter.InvalidFilterException;
+import io.refloat.filter.KeyMask;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.KeyFilter;
+import io.refloat.protocol.data.KeyMaskOrBuilder;
+import io.refloat.protocol.data.Pattern;
+import io.refloat.protocol.data.SelectionOrBuilder;
+import io.refloat.server.hosting.ControlWire;
+import io.refloat.shard.model.BytePattern;
+import io.refloat.shard.model.CellFilters;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.KeySelection;
+
+/** The part of {@link RequestWire} that takes filters on keys and cells. */
+final class FilterWire {
+  private FilterWire() {}
+
+  static CellFilters cells(SelectionOrBuilder selection) {
+    return new CellFilters(
+        selection.hasQualifierPattern() ? pattern(selection.getQualifierPattern()) : null,
+        selection.hasValuePattern() ? pattern(selection.getValuePattern()) : null,
+        new KeyRange(
+            bytes("a value", selection.getFromValue(), Limits.MAX_VALUE_BYTES),
+            bytes("a value", selection.getUntilValue(), Limits.MAX_VALUE_BYTES)),
+        RequestWire.saturated(selection.getMaxCells()),
+        selection.getMaxCellsPerFamily(),
+        selection.getOmitValues());
+  }
+
+  static KeySelection keys(KeyFilter keys) {
+    requireKnown(keys);
+    if (keys.getRangesCount() > Limits.MAX_RANGES_PER_PAGE) {
+      throw new InvalidRequestException(
+          "a request for a page has at most " + Limits.MAX_RANGES_PER_PAGE + " ranges");
+    }
+    if (keys.getMasksCount() > Limits.MAX_KEY_MASKS
+        || keys.getMasksList().stream().mapToLong(it -> it.getTemplate().size()).sum()
+            > Limits.MAX_KEY_MASK_BYTES) {
+      throw new InvalidRequestException(
+          "a scan has at most %d masks, of %d bytes together"
+              .formatted(Limits.MAX_KEY_MASKS, Limits.MAX_KEY_MASK_BYTES));
+    }
+    keys.getRangesList().forEach(RequestWire::requireKnown);
+    return new KeySelection(
+        keys.getRangesList().stream().map(ControlWire::decode).toList(),
+        keys.getMasksList().stream().map(FilterWire::mask).toList(),
+        keys.hasPattern() ? pattern(keys.getPattern()) : null);
+  }
+
+  private static KeyMask mask(KeyMaskOrBuilder mask) {
+    requireKnown(mask);
+    try {
+      return new KeyMask(
+          bytes("a mask", mask.getTemplate(), Limits.MAX_ROW_KEY_BYTES),
+          bytes("a mask", mask.getMask(), Limits.MAX_ROW_KEY_BYTES));
+    } catch (InvalidFilterException e) {
+      throw new InvalidRequestException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static BytePattern pattern(Pattern pattern) {
+    requireKnown(pattern);
+    return new BytePattern(
+        bytes("a regular expression", pattern.getRegex(), Limits.MAX_PATTERN_BYTES),
+        pattern.getAnywhere());
+  }
+}

@@ -1,0 +1,55 @@
+package io.refloat.shard.read;
+
+import io.refloat.filter.ByteRegex;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CellFilters;
+import io.refloat.shard.model.KeyRange;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One read's filters on qualifiers and values, compiled. */
+final class CellMatcher {
+  private final FilterWork work;
+  private final @Nullable ByteRegex qualifiers;
+  private final @Nullable ByteRegex values;
+  private final KeyRange valueRange;
+  private final boolean looksAtValues;
+
+  CellMatcher(CellFilters filters, FilterWork work) {
+    this.work = work;
+    qualifiers = work.compile(filters.qualifierPattern());
+    values = work.compile(filters.valuePattern());
+    valueRange = filters.values();
+    looksAtValues = values != null || !valueRange.equals(KeyRange.ALL);
+  }
+
+  /** The first qualifier from this one on that may match, or null if none can. */
+  byte @Nullable [] qualifierFrom(byte[] qualifier) {
+    return qualifiers == null ? qualifier : qualifiers.head().firstFrom(qualifier);
+  }
+
+  boolean acceptsQualifier(byte[] qualifier) {
+    return qualifiers == null || work.matches(qualifiers, ByteBuffer.wrap(qualifier));
+  }
+
+  boolean acceptsValueOf(StoredCell put) {
+    if (!looksAtValues) {
+      return true;
+    }
+    if (!put.isChunked()) {
+      ByteReader value = put.value();
+      return acceptsValue(value.array(), value.position(), value.remaining());
+    }
+    work.allocate(put.valueBytes());
+    work.compute(put.valueBytes() / Long.BYTES);
+    boolean accepted = acceptsValue(put.copyValue(), 0, put.valueBytes());
+    work.release(put.valueBytes());
+    return accepted;
+  }
+
+  private boolean acceptsValue(byte[] bytes, int from, int length) {
+    return valueRange.contains(bytes, from, from + length)
+        && (values == null || work.matches(values, ByteBuffer.wrap(bytes, from, length)));
+  }
+}
