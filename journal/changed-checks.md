@@ -250,3 +250,5 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ArchitectureTest`, `MutualTlsTest`, `EveryPort` | | Name the new modules and methods | As strict |
 | `MonthsSimulation`, what is not counted | Left out `state.Incarnation`, which the last 256 recoveries hold. The class was renamed, so it was counted, and passed or failed by the schedule (68 rising to 80) | Leaves out `state.IncarnationId` | Not yet checked. It restores the check from before the rename |
 | `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | Not yet judged independently. Every such write now waits for a file node's clock instead, which this check does not count |
+| `SnapshotRun`, `SnapshotTrial` | One class each | Their shared parts are `TrialRun` and `PatientOperator` | The same calls and draws |
+| `ClusterScenario` | No leftovers | The same, but for the one staged load that a trial of `AttachFiles` sets up without its operation | As strict. `TransferCrashTest` has both operations |

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.bulkload.StagedFilesGrpc;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.relay.RelayGrpc;
 import io.refloat.protocol.security.AccessPolicy;
@@ -62,6 +63,7 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
       case DataGrpc.SERVICE_NAME ->
           method.getType() == MethodDescriptor.MethodType.UNARY ? DATA : ENVELOPE;
       case RelayGrpc.SERVICE_NAME -> RELAYED;
+      case StagedFilesGrpc.SERVICE_NAME -> DATA;
       default ->
           AccessPolicy.leastRoleFor(method.getFullMethodName()) == AccessRole.NODE
               ? NONE

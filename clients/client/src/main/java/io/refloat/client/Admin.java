@@ -10,6 +10,7 @@ import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.CheckReply;
 import io.refloat.protocol.admin.CheckRequest;
@@ -35,6 +36,9 @@ import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
 import io.refloat.protocol.admin.UpgradeStatus;
 import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.bulkload.RenewLoadReply;
+import io.refloat.protocol.bulkload.RenewLoadRequest;
+import io.refloat.protocol.bulkload.StagingGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -193,6 +197,25 @@ public final class Admin {
     return RefloatException.await(
             () -> change(AdminGrpc.getCancelMethod(), request, new CompletableFuture<>()), true)
         .getAccepted();
+  }
+
+  /** Does not wait long for a coordinator, and says nothing of a failure. */
+  void tryToCancel(long id) {
+    var request = CancelRequest.newBuilder().setId(id).build();
+    coordinator
+        .call(AdminGrpc.getCancelMethod(), request, LONGEST_HOLD)
+        .exceptionally(failure -> CancelReply.getDefaultInstance())
+        .join();
+  }
+
+  CompletableFuture<RenewLoadReply> renewLoad(long id, int percent) {
+    return call(
+        StagingGrpc.getRenewMethod(),
+        RenewLoadRequest.newBuilder().setLoad(id).setPercent(percent).build());
+  }
+
+  Duration timeout() {
+    return timeout;
   }
 
   public List<TableInfo> tables() {

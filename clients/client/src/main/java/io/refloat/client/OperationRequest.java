@@ -3,6 +3,7 @@ package io.refloat.client;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AbandonLost;
 import io.refloat.protocol.admin.AlterTable;
+import io.refloat.protocol.admin.AttachFiles;
 import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.BackupCopy;
 import io.refloat.protocol.admin.CompactTable;
@@ -18,6 +19,7 @@ import io.refloat.protocol.admin.MergeShards;
 import io.refloat.protocol.admin.MoveShard;
 import io.refloat.protocol.admin.SnapshotSource;
 import io.refloat.protocol.admin.SplitShard;
+import io.refloat.protocol.admin.StageFiles;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.SwitchAutomation;
 import io.refloat.protocol.admin.UndrainServer;
@@ -193,6 +195,15 @@ public final class OperationRequest {
   public static OperationRequest restoreBackup(String name, String where, String table) {
     return new OperationRequest(
         on(table).setRestoreBackup(BackupCopy.newBuilder().setName(name).setWhere(where)));
+  }
+
+  static OperationRequest stageFiles(String table) {
+    return new OperationRequest(on(table).setStageFiles(StageFiles.getDefaultInstance()));
+  }
+
+  static OperationRequest attachFiles(String table, long load, Iterable<Long> files) {
+    return new OperationRequest(
+        on(table).setAttachFiles(AttachFiles.newBuilder().setLoad(load).addAllFiles(files)));
   }
 
   /** The same backup, or restore of one, with another limit than 128 MiB/s for each server. */

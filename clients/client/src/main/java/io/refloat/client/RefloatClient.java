@@ -24,6 +24,7 @@ import java.util.Optional;
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
+  private final Environment environment;
   private final ActiveCoordinator coordinator;
   private final Router router;
   private final RowTransport rows;
@@ -35,6 +36,7 @@ public final class RefloatClient implements AutoCloseable {
     network.bindTo(options.clusterId());
     this.coordinator = new ActiveCoordinator(coordinators, network, environment);
     this.network = network;
+    this.environment = environment;
     this.router =
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
@@ -46,6 +48,7 @@ public final class RefloatClient implements AutoCloseable {
 
   private RefloatClient(RefloatClient shared, RowTransport rows) {
     this.network = shared.network;
+    this.environment = shared.environment;
     this.coordinator = shared.coordinator;
     this.router = shared.router;
     this.admin = shared.admin;
@@ -95,6 +98,17 @@ public final class RefloatClient implements AutoCloseable {
   /** A handle that costs nothing. Whether the table exists shows at the first request. */
   public Table table(String name) {
     return new Table(name, rows, callbacks);
+  }
+
+  /** Begins a bulk load, which needs the role {@code admin}. The caller must close it. */
+  public BulkLoad beginBulkLoad(String table) {
+    return new BulkLoad(
+        admin, network, environment, admin.submit(OperationRequest.stageFiles(table)), true);
+  }
+
+  /** Takes part in the bulk load with that {@linkplain BulkLoad#id id}. */
+  public BulkLoad joinBulkLoad(long id) {
+    return new BulkLoad(admin, network, environment, id, false);
   }
 
   /** For drills: the same connection, with its reads and writes carried in another way. */

@@ -9,6 +9,7 @@ import io.refloat.protocol.data.Condition;
 import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
+import io.refloat.protocol.table.Granularity;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -192,6 +193,25 @@ public final class RowChange {
     return message;
   }
 
+  /** Throws {@code INVALID} unless a table can hold such a cell. */
+  public static void checkCell(ByteString row, ByteString qualifier, ByteString value) {
+    checkedKey(row);
+    checkedQualifier(qualifier);
+    checkSize("a value", value.size(), Limits.MAX_VALUE_BYTES);
+  }
+
+  /** Returns the timestamp, or throws {@code INVALID} if such a table cannot hold it. */
+  public static long checkedTimestamp(long micros, Granularity granularity) {
+    if (micros < 0) {
+      throw RefloatException.invalid("a timestamp cannot be negative: " + micros);
+    }
+    if (granularity == Granularity.MILLIS && micros % 1_000 != 0) {
+      throw RefloatException.invalid(
+          "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000");
+    }
+    return micros;
+  }
+
   static ByteString checkedKey(ByteString row) {
     if (row.isEmpty()) {
       throw RefloatException.invalid("a row key cannot be empty");
@@ -227,10 +247,8 @@ public final class RowChange {
 
   private static Put.Builder putOf(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
-    if (timestampMicros < 0) {
-      throw RefloatException.invalid("a timestamp cannot be negative: " + timestampMicros);
-    }
-    return putOf(family, qualifier, value).setTimestampMicros(timestampMicros);
+    return putOf(family, qualifier, value)
+        .setTimestampMicros(checkedTimestamp(timestampMicros, Granularity.MICROS));
   }
 
   private static Put.Builder putOf(String family, ByteString qualifier, ByteString value) {

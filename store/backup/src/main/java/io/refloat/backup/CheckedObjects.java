@@ -92,7 +92,7 @@ record CheckedObjects(ObjectStore store) {
   /** So a stream that ends early is a broken connection, which is worth another try. */
   private void requireSize(String key, long bytes) throws IOException {
     long size = store.size(key).orElseThrow(() -> missing(key));
-    if (size != bytes + CHECKSUM_BYTES) {
+    if (bytes < 0 || size != bytes + CHECKSUM_BYTES) {
       throw new BackupException(
           "%s is damaged: it has %d bytes, not %d".formatted(key, size, bytes + CHECKSUM_BYTES));
     }

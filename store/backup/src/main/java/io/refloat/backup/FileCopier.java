@@ -18,7 +18,9 @@ import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** A server's part in backups and restores: it copies files to and from a repository, at a pace. */
@@ -29,6 +31,8 @@ public final class FileCopier {
   private final SharedStorage storage;
   private final Environment environment;
   private final Throttle throttle;
+  private final Map<CopyFilesRequest, CompletableFuture<CopyFilesReply>> running =
+      new ConcurrentHashMap<>();
 
   public FileCopier(SharedStorage storage, Environment environment) {
     this.storage = storage;
@@ -37,11 +41,19 @@ public final class FileCopier {
   }
 
   public void addTo(Routes routes) {
-    routes.add(
-        BackupsGrpc.getCopyFilesMethod(),
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> copy(request), work -> environment.startDedicated("copy-files", work)));
+    routes.add(BackupsGrpc.getCopyFilesMethod(), this::startOrJoin);
+  }
+
+  /** The coordinator asks again every few seconds, in case its call or the reply was lost. */
+  private CompletableFuture<CopyFilesReply> startOrJoin(CopyFilesRequest request) {
+    CompletableFuture<CopyFilesReply> batch =
+        running.computeIfAbsent(
+            request,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> copy(request), work -> environment.startDedicated("copy-files", work)));
+    batch.whenComplete((_, _) -> running.remove(request, batch));
+    return batch.copy();
   }
 
   CopyFilesReply copy(CopyFilesRequest request) {

@@ -32,6 +32,7 @@ import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.bulkload.StagingGrpc;
 import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.HeartbeatReply;
@@ -238,6 +239,8 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
+    add(routes, StagingGrpc.getRenewMethod(), (to, ask) -> to.staging.renew(ask));
+    add(routes, StagingGrpc.getRecordFileMethod(), (to, ask) -> to.staging.recordFile(ask));
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
     add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));

@@ -9,6 +9,7 @@ import io.refloat.coordinator.api.MapService;
 import io.refloat.coordinator.api.MembershipService;
 import io.refloat.coordinator.api.OperationLog;
 import io.refloat.coordinator.api.OutageRecorder;
+import io.refloat.coordinator.api.StagingService;
 import io.refloat.coordinator.assignment.AssignmentDriver;
 import io.refloat.coordinator.assignment.LeaseExpiries;
 import io.refloat.coordinator.assignment.SchemaSpreader;
@@ -73,6 +74,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final Timekeeping time;
   final MembershipService membership;
   final AdminService admin;
+  final StagingService staging;
   final MapService maps;
   final VersionSurvey versions;
   final CheckService checks;
@@ -123,6 +125,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     admin =
         new AdminService(
             term.engine(), term.storage(), loads, detector, balancer, checks, versions);
+    staging = new StagingService(term.engine());
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
     maps = new MapService(term.engine(), term.environment(), time::isAlone);
   }

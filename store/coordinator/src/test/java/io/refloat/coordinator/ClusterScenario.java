@@ -18,8 +18,11 @@ import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
@@ -56,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Effect> {
   static final List<FamilyDescriptor> FAMILIES = List.of(FamilyDescriptor.wanted("f", 1, 0));
 
+  static final long LOAD = 99;
   private static final Duration TIME_STEP = Duration.ofMillis(200);
 
   /** What goes wrong after each record in turn. */
@@ -76,6 +80,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   private @Nullable Engine<ClusterState, ClusterChange, Effect> engine;
   private IncarnationId doomed = IncarnationId.NONE;
   private boolean onTrial;
+  private boolean hasLoad;
   private List<Refusable> preliminaries = List.of();
 
   ClusterScenario(
@@ -96,6 +101,24 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   ClusterScenario withSnapshot() {
     preliminaries = List.of(new CreateSnapshot("t", "s"));
     return this;
+  }
+
+  /** Has a bulk load stage the files 1 and 2, of which the first reaches over two shards. */
+  ClusterScenario withLoad() {
+    hasLoad = true;
+    return this;
+  }
+
+  /** Without the operation that would keep it, since a trial begins only when none is running. */
+  private void stage(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    TableId table = transaction.state().tableNamed("t").orElseThrow().id();
+    transaction.change(new ClusterChange.LoadBegun(LOAD, table, Duration.ZERO));
+    for (long file = 1; file <= 2; file++) {
+      String path = transaction.state().load(LOAD).orElseThrow().pathOf(file);
+      outside.world.litter(path);
+      var rows = new RowKeyRange(key("c"), key("h"));
+      transaction.change(new ClusterChange.FileStaged(LOAD, new SortedFileRef(path, 100, rows)));
+    }
   }
 
   World world() {
@@ -154,6 +177,9 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     }
     transaction.submit(new CreateTable("t", FAMILIES, List.of(key("g"), key("p"))));
     preliminaries.forEach(transaction::submit);
+    if (hasLoad) {
+      transaction.after(TIME_STEP, this::stage);
+    }
   }
 
   @Override
@@ -179,7 +205,8 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
   @Override
   public boolean settled(ClusterState state) {
     return state.shards().stream().allMatch(ShardState::isSettled)
-        && state.files().garbage().isEmpty();
+        && state.files().garbage().isEmpty()
+        && (!hasLoad || onTrial || state.load(LOAD).isPresent());
   }
 
   @Override
@@ -193,6 +220,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     checkSound(state);
     assertThat(state.tables()).extracting(TableState::name).containsExactly("t");
     assertThat(state.directives().drains()).isEmpty();
+    assertThat(state.load(LOAD).isPresent()).isEqualTo(hasLoad);
     assertThat(state.snapshots().all()).hasSameSizeAs(preliminaries);
     assertThat(state.version().active()).isEqualTo(ClusterVersion.NEWEST);
     assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
@@ -211,7 +239,7 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     ClusterImage image = state.image();
     outside.world.check();
     assertThat(Invariants.violations(image)).isEmpty();
-    assertThat(Invariants.leftovers(image)).isEmpty();
+    assertThat(Invariants.leftovers(image)).hasSize(state.load(LOAD).isPresent() ? 1 : 0);
     assertThat(outside.world.shardsServed()).isEqualTo(image.shards().size());
     var strays = new UnreferencedFiles(image);
     assertThat(outside.world.paths().stream().filter(path -> !strays.contains(path)))

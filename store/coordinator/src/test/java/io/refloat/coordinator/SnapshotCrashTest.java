@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.ClusterScenario.Trouble;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
 import io.refloat.coordinator.operations.CreateSnapshot;
@@ -18,6 +19,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.world.World.Edit;
 import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
@@ -144,6 +146,29 @@ class SnapshotCrashTest {
               .noneMatch(it -> doomed.test(it.row()) && scenario.writtenBefore.contains(it));
           assertThat(Stream.of(kept, left, inMemory(scenario, state)).flatMap(List::stream))
               .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void theChosenFilesOfABulkLoadComeAfterEveryEarlierEdit(Trouble trouble) {
+    check(
+        new AttachFiles("t", ClusterScenario.LOAD, List.of(1L)),
+        trouble,
+        ClusterScenario::withLoad,
+        (scenario, state) -> {
+          List<SortedFileRef> loaded =
+              state.shards().stream()
+                  .flatMap(it -> it.contents().files().stream())
+                  .filter(it -> it.loadEpoch() != 0)
+                  .toList();
+          assertThat(loaded)
+              .extracting(SortedFileRef::range)
+              .containsExactlyInAnyOrder(
+                  new RowKeyRange(key("c"), key("g")), new RowKeyRange(key("g"), key("h")));
+          assertThat(scenario.writtenBefore)
+              .allMatch(it -> it.epoch() < loaded.getFirst().loadEpoch());
+          assertThat(state.load(ClusterScenario.LOAD)).isEmpty();
         });
   }
 

@@ -11,6 +11,7 @@ import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.probes.SilenceReports;
+import io.refloat.server.bulkload.StagedFileService;
 import io.refloat.server.lifecycle.ServerClock;
 import io.refloat.server.lifecycle.ServerCounters;
 import io.refloat.server.lifecycle.TimeChecks;
@@ -53,6 +54,15 @@ public final class StorageServer implements AutoCloseable {
         new ClientClockService(process.clock().anchored(), environment, settings.timeouts())
             ::compare);
     new FileCopier(process.storage(), environment).addTo(routes);
+    new StagedFileService(
+            this::desk,
+            process.clock(),
+            time,
+            process.storage(),
+            process.coordinator(),
+            process.budget(),
+            environment)
+        .addTo(routes, settings.arrivingBytes());
     NodeVersions.addTo(routes, process.network().version());
     process.silence().subscribe(process.storage()::hint);
     new SilenceReports(process.silence(), environment, settings.timeouts()).addTo(routes);

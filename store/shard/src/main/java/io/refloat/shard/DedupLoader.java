@@ -46,6 +46,8 @@ final class DedupLoader implements AutoCloseable {
   }
 
   void restore(List<SortedFile> files) {
+    // No checkpoint knows of the timestamps that were picked for a bulk load.
+    files.forEach(file -> history.notePicked(file.pickedTimestamp()));
     for (SortedFile file : WriteHistory.withLatestCheckpoints(files)) {
       long stored = file.checkpointBytes();
       long unpacked = HEAP_PER_STORED_BYTE * stored;

@@ -3,6 +3,7 @@ package io.refloat.shard;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.CompactionScope;
+import io.refloat.shard.file.LoadedCursor;
 import io.refloat.shard.file.SalvagedCells;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
@@ -25,7 +26,8 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
         SalvagedCells.in(ref.path(), remains, false, it -> isIn(ref.range(), it), this::read);
     Iterator<WriteHistorySnapshot> left = sound.checkpoints(_ -> true);
     boolean hasCheckpoint = left.hasNext();
-    List<CellCursor> cursors = sound.cursors();
+    List<CellCursor> cursors =
+        sound.cursors().stream().map(it -> LoadedCursor.of(ref, it)).toList();
     if (cursors.isEmpty() && !hasCheckpoint) {
       return List.of();
     }

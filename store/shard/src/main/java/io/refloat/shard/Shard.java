@@ -196,6 +196,11 @@ public final class Shard {
     horizons.watchTime();
   }
 
+  /** For the cells of a bulk load that have none: the time, or above every one picked so far. */
+  public long timestampForLoad() {
+    return writes.timestampAboveAllPicked();
+  }
+
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
     return contents.midpoint(this::sample);

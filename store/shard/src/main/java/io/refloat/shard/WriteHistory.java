@@ -107,6 +107,10 @@ final class WriteHistory {
     return pickedTimestamp;
   }
 
+  void notePicked(long timestamp) {
+    pickedTimestamp = Math.max(pickedTimestamp, timestamp);
+  }
+
   void forgetOld(long nowMicros) {
     retries.forgetOld(nowMicros / 1000);
   }

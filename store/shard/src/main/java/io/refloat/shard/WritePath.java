@@ -344,6 +344,15 @@ final class WritePath {
     }
   }
 
+  long timestampAboveAllPicked() {
+    lock.lock();
+    try {
+      return Math.max(host.stampMicros(), history.pickedTimestamp() + 1);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   long lastCounter() {
     return lastCounter;
   }

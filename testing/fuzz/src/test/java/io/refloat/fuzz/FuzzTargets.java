@@ -1,8 +1,10 @@
 package io.refloat.fuzz;
 
 import com.sun.management.ThreadMXBean;
+import io.refloat.backup.BackupObjectFuzz;
 import io.refloat.cli.data.CellLinesFuzz;
 import io.refloat.coordinator.api.AdminRequestFuzz;
+import io.refloat.coordinator.backup.BackupManifestFuzz;
 import io.refloat.coordinator.format.CoordinatorRecordFuzz;
 import io.refloat.fileservice.catalog.disk.CatalogLogFuzz;
 import io.refloat.fileservice.catalog.disk.CatalogSnapshotFuzz;
@@ -13,6 +15,7 @@ import io.refloat.filter.RegexFuzz;
 import io.refloat.procedure.log.ProcedureLogFuzz;
 import io.refloat.procedure.log.ProcedureSnapshotFuzz;
 import io.refloat.protocol.RequestScreenFuzz;
+import io.refloat.server.bulkload.StagedCellsFuzz;
 import io.refloat.server.checkpoint.ManifestFuzz;
 import io.refloat.server.rpc.DataRequestFuzz;
 import io.refloat.shard.dedup.DedupTableFuzz;
@@ -45,6 +48,9 @@ enum FuzzTargets {
   PROCEDURE_LOG(ProcedureLogFuzz::new),
   PROCEDURE_SNAPSHOT(ProcedureSnapshotFuzz::new),
   COORDINATOR_RECORD(CoordinatorRecordFuzz::new),
+  STAGED_CELLS(StagedCellsFuzz::new),
+  BACKUP_MANIFEST(BackupManifestFuzz::new),
+  BACKUP_OBJECT(BackupObjectFuzz::new),
   CELL_LINES(CellLinesFuzz::new);
 
   /** Inputs are a few kilobytes, so a decoder that takes this much has believed a length. */

@@ -26,6 +26,8 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/Submit", ADMIN),
           entry("refloat.admin.Admin/Cancel", ADMIN),
           entry("refloat.admin.Admin/Check", ADMIN),
+          entry("refloat.bulkload.Staging/Renew", ADMIN),
+          entry("refloat.bulkload.StagedFiles/Append", ADMIN),
           entry("refloat.admin.Admin/ListLosses", ADMIN),
           entry("refloat.inspection.Inspection/GetOverview", MONITOR),
           entry("refloat.inspection.Inspection/FindShards", READ_ONLY),

@@ -6,6 +6,7 @@ import io.refloat.backup.BackupLocation;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CloneOptions;
 import io.refloat.coordinator.operations.CloneTable;
 import io.refloat.coordinator.operations.CreateBackup;
@@ -25,6 +26,7 @@ import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.ReplaceRows;
 import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.operations.StageFiles;
 import io.refloat.coordinator.operations.SwitchAutomation;
 import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.state.Automation;
@@ -104,6 +106,12 @@ final class OperationParser {
               !request.getPurge());
       case CREATE_BACKUP -> new CreateBackup(order(request, request.getCreateBackup()), 0);
       case RESTORE_BACKUP -> restore(request, request.getRestoreBackup());
+      case STAGE_FILES -> new StageFiles(name("table", request.getTable()));
+      case ATTACH_FILES ->
+          new AttachFiles(
+              name("table", request.getTable()),
+              request.getAttachFiles().getLoad(),
+              request.getAttachFiles().getFilesList());
       default -> onTable(name("table", request.getTable()), request);
     };
   }
@@ -239,7 +247,12 @@ final class OperationParser {
     }
     // These take as long as the table is large, and keep nothing offline meanwhile.
     return switch (request.getKindCase()) {
-      case FLUSH_TABLE, COMPACT_TABLE, CREATE_SNAPSHOT, CREATE_BACKUP, RESTORE_BACKUP ->
+      case FLUSH_TABLE,
+          COMPACT_TABLE,
+          CREATE_SNAPSHOT,
+          CREATE_BACKUP,
+          RESTORE_BACKUP,
+          STAGE_FILES ->
           LONGEST_DEADLINE;
       default -> USUAL_DEADLINE;
     };

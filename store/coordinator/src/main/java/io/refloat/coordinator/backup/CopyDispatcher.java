@@ -2,9 +2,11 @@ package io.refloat.coordinator.backup;
 
 import io.grpc.Status;
 import io.refloat.backup.BackupException;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupsGrpc;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +56,14 @@ final class CopyDispatcher {
   /** From the first failure until the next success. */
   private @Nullable Deadline giveUp;
 
-  private record Batch(List<BackupFile> files, CompletableFuture<CopyFilesReply> reply) {}
+  private record Batch(
+      List<BackupFile> files, Deadline due, CompletableFuture<CopyFilesReply> reply) {
+    boolean isUnanswered() {
+      return reply.state() == Future.State.FAILED
+          && Status.fromThrowable(reply.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED
+          && !due.hasPassed();
+    }
+  }
 
   CopyDispatcher(
       Network network, Environment environment, CopyFilesRequest template, List<BackupFile> files) {
@@ -87,6 +97,7 @@ final class CopyDispatcher {
   /** Takes in the answers that have come, and gives work to the idle among the live servers. */
   void advance(Set<Address> servers) {
     running.entrySet().removeIf(it -> hasEnded(it.getKey(), it.getValue(), servers));
+    running.replaceAll((server, it) -> it.isUnanswered() ? ask(server, it.files(), it.due()) : it);
     resting.values().removeIf(Deadline::hasPassed);
     for (Address server : servers) {
       if (!waiting.isEmpty() && !running.containsKey(server) && !resting.containsKey(server)) {
@@ -103,10 +114,18 @@ final class CopyDispatcher {
       files.add(waiting.remove());
       bytes += files.getLast().getBytes();
     } while (!waiting.isEmpty() && bytes < wanted && files.size() < BATCH_FILES);
-    var request = template.toBuilder().addAllFiles(files).build();
+
     Duration timeout = PATIENCE.dividedBy(2).plusSeconds(2 * bytes / template.getBytesPerSecond());
+    return ask(server, files, Deadline.after(environment, timeout));
+  }
+
+  /** A server of version 6 would begin the batch again each time that it was asked. */
+  private Batch ask(Address server, List<BackupFile> files, Deadline due) {
+    var request = template.toBuilder().addAllFiles(files).build();
+    Duration timeout =
+        network.version().allows(ClusterVersion.V7) ? Limits.CALL_TIMEOUT : due.remaining();
     return new Batch(
-        files, network.call(server, BackupsGrpc.getCopyFilesMethod(), request, timeout));
+        files, due, network.call(server, BackupsGrpc.getCopyFilesMethod(), request, timeout));
   }
 
   private boolean hasEnded(Address server, Batch batch, Set<Address> live) {
@@ -117,7 +136,12 @@ final class CopyDispatcher {
         giveUp = null;
         return true;
       }
-      case FAILED -> failed(server, Status.fromThrowable(batch.reply().exceptionNow()));
+      case FAILED -> {
+        if (batch.isUnanswered() && live.contains(server)) {
+          return false;
+        }
+        failed(server, Status.fromThrowable(batch.reply().exceptionNow()));
+      }
       case RUNNING, CANCELLED -> {
         if (live.contains(server)) {
           return false;

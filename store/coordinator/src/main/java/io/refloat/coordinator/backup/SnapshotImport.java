@@ -10,15 +10,11 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.SnapshotHead;
 import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.Transfer;
-import io.refloat.protocol.StorageLayout;
-import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupManifest;
 import io.refloat.protocol.snapshot.StoredSnapshotPart;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Copies a backup into the cluster, as a snapshot. It may be run again from any point. */
 record SnapshotImport(TransferContext context, BackupRepository repository) {
@@ -28,6 +24,8 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
     Transfer known = context.onCore((_, now) -> now);
     BackupId id = known.attempt().isEmpty() ? find() : context.idOf(known);
     BackupManifest manifest = repository.manifest(id);
+    // Before its epoch is believed.
+    var _ = RestoredManifest.of(manifest, context.order().snapshot(), AssignmentEpoch.NONE);
     AssignmentEpoch epoch =
         context
             .update(
@@ -37,16 +35,9 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
                         : now)
             .epoch();
 
-    var byOldPath = new LinkedHashMap<String, BackupFile>();
-    for (BackupFile file : manifest.getFilesList()) {
-      String path = StorageLayout.sortedFile(epoch.value(), byOldPath.size());
-      byOldPath.putIfAbsent(file.getPath(), file.toBuilder().setPath(path).build());
-    }
-    List<StoredSnapshotPart> parts =
-        manifest.getPartsList().stream().map(it -> moved(it, byOldPath)).toList();
-    var head = manifest.getHead().toBuilder().setName(context.order().snapshot()).build();
-    context.copy(id, List.copyOf(byOldPath.values()));
-    record(SnapshotCodec.decode(head), parts, epoch);
+    var restored = RestoredManifest.of(manifest, context.order().snapshot(), epoch);
+    context.copy(id, restored.files());
+    record(restored.head(), restored.parts(), epoch);
   }
 
   private BackupId find() throws IOException, InterruptedException {
@@ -70,20 +61,6 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
               + " shards and files; delete some snapshots, or give it a larger heap");
     }
     return new AssignmentEpoch(Math.max(state.counters().epoch(), manifest.getLatestEpoch()) + 1);
-  }
-
-  /** A locator means nothing in another cluster, or worse, means some other file. */
-  private static StoredSnapshotPart moved(
-      StoredSnapshotPart part, Map<String, BackupFile> byOldPath) {
-    StoredSnapshotPart.Builder moved = part.toBuilder();
-    for (var reference : moved.getFilesBuilderList()) {
-      BackupFile file = byOldPath.get(reference.getPath());
-      if (file == null) {
-        throw new BackupException("the backup is damaged: it lacks " + reference.getPath());
-      }
-      reference.setPath(file.getPath()).clearLocator();
-    }
-    return moved.build();
   }
 
   private void record(SnapshotHead head, List<StoredSnapshotPart> parts, AssignmentEpoch epoch)

@@ -172,6 +172,7 @@ public final class StateWire {
     return SortedFile.newBuilder()
         .setPath(file.path())
         .setBytes(file.bytes())
+        .setLoadEpoch(file.loadEpoch())
         .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()));
   }
 

@@ -37,6 +37,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.TransferRecorded(var transfer) ->
                 TransferCodec.write(out.number(190), transfer);
             case ClusterChange.TransferEnded(long operation) -> out.number(191).number(operation);
+            case ClusterChange.OfLoad ofLoad -> LoadCodec.writeChange(out, ofLoad);
             case ClusterChange.OfServer ofServer -> write(ofServer, out);
             case ClusterChange.OfTable ofTable -> write(ofTable, out);
             case ClusterChange.OfShards ofShards -> write(ofShards, out);
@@ -110,6 +111,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 170 -> SnapshotCodec.change(in);
       case 171 -> new ClusterChange.TableHidden(in.table());
       case 172 -> SnapshotCodec.rowsCleared(in);
+      case LoadCodec.CHANGE -> LoadCodec.readChange(in);
       case 190 -> new ClusterChange.TransferRecorded(TransferCodec.read(in));
       case 191 -> new ClusterChange.TransferEnded(in.number());
       default -> throw StateDecoder.unknown("change", tag);

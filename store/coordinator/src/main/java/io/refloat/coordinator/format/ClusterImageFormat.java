@@ -34,13 +34,17 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 12;
+  private static final int VERSION = 13;
+
+  /** Written until the cluster is at version 7. It has no bulk loads. */
+  private static final int BEFORE_V7 = 12;
 
   /** Written until the cluster is at version 6. It has no snapshots of tables, or cleared files. */
   private static final int BEFORE_V6 = 11;
 
   private static final int GIVEN_UP = 1;
   private static final int CLEARED = 2;
+  private static final int LOADED = 4;
 
   /** The version before. It has no history or cluster version, and its tables no granularity. */
   private static final int WITHOUT_GRANULARITY = 10;
@@ -65,7 +69,7 @@ final class ClusterImageFormat {
 
   static void write(StateEncoder out, ClusterImage image) {
     IdCounters last = image.counters();
-    int version = ClusterVersion.V6.isAfter(image.version().active()) ? BEFORE_V6 : VERSION;
+    int version = formatAt(image.version().active());
     out.number(version)
         .number(last.table())
         .number(last.shard())
@@ -90,6 +94,16 @@ final class ClusterImageFormat {
       out.list(image.snapshots(), SnapshotCodec::write)
           .list(image.transfers(), TransferCodec::write);
     }
+    if (version > BEFORE_V7) {
+      out.list(image.loads(), LoadCodec::write);
+    }
+  }
+
+  private static int formatAt(ClusterVersion active) {
+    if (ClusterVersion.V6.isAfter(active)) {
+      return BEFORE_V6;
+    }
+    return ClusterVersion.V7.isAfter(active) ? BEFORE_V7 : VERSION;
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -125,7 +139,8 @@ final class ClusterImageFormat {
             in.list(
                 _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
         version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of(),
-        version > BEFORE_V6 ? in.list(TransferCodec::read) : List.of());
+        version > BEFORE_V6 ? in.list(TransferCodec::read) : List.of(),
+        version > BEFORE_V7 ? in.list(LoadCodec::read) : List.of());
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {
@@ -237,7 +252,13 @@ final class ClusterImageFormat {
         (_, file) -> {
           writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
           out.locator(file.locator());
-          out.number((file.givenUp() ? GIVEN_UP : 0) | (file.cleared() ? CLEARED : 0));
+          out.number(
+              (file.givenUp() ? GIVEN_UP : 0)
+                  | (file.cleared() ? CLEARED : 0)
+                  | (file.loadEpoch() != 0 ? LOADED : 0));
+          if (file.loadEpoch() != 0) {
+            out.number(file.loadEpoch());
+          }
         });
     out.list(
         shard.contents().bequests(),
@@ -287,7 +308,13 @@ final class ClusterImageFormat {
     Locator locator = in.locator();
     long marks = version > WITHOUT_GIVEN_UP ? in.number() : 0;
     return new SortedFileRef(
-        path, bytes, range, locator, (marks & GIVEN_UP) != 0, (marks & CLEARED) != 0);
+        path,
+        bytes,
+        range,
+        locator,
+        (marks & GIVEN_UP) != 0,
+        (marks & CLEARED) != 0,
+        (marks & LOADED) != 0 ? in.number() : 0);
   }
 
   private static UnflushedWalRef readBequest(StateDecoder in, RowKeyRange whole) {

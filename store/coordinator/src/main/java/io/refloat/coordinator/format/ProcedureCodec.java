@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
@@ -16,6 +17,7 @@ import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.operations.SnapshotOperation;
 import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.operations.StageFiles;
 import io.refloat.coordinator.operations.SwitchAutomation;
 import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.recovery.RecoverServer;
@@ -54,6 +56,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
                     .list(losses, ProcedureCodec::write)
                     .list(shards, StateEncoder::shardId);
             case SnapshotOperation operation -> SnapshotOperationCodec.write(operation, out);
+            case StageFiles operation -> LoadCodec.writeStage(out, operation);
+            case AttachFiles operation -> LoadCodec.writeAttach(out, operation);
             case Operation operation -> write(operation, out);
             case FinalizeUpgrade(var target, var obstacle) ->
                 out.number(50).number(target.number()).text(obstacle);
@@ -142,6 +146,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               tag == 171);
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       case TransferCodec.OPERATION -> TransferCodec.readOperation(in);
+      case LoadCodec.STAGE -> LoadCodec.readStage(in);
+      case LoadCodec.ATTACH -> LoadCodec.readAttach(in);
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());

@@ -55,7 +55,8 @@ public final class SnapshotCodec {
               .setPath(file.path())
               .setBytes(file.bytes())
               .setLocator(ByteString.copyFrom(file.locator().toBytes()))
-              .setGivenUp(file.givenUp());
+              .setGivenUp(file.givenUp())
+              .setLoadEpoch(file.loadEpoch());
       if (!file.range().equals(part.range())) {
         added.setRange(StateWire.range(file.range()));
       }
@@ -130,7 +131,8 @@ public final class SnapshotCodec {
         file.hasRange() ? StateWire.range(file.getRange()) : whole,
         StateWire.locator(file.getLocator()),
         file.getGivenUp(),
-        false);
+        false,
+        file.getLoadEpoch());
   }
 
   private static UnflushedWalRef unflushed(StoredSnapshotPart.Unflushed stored, RowKeyRange whole) {

@@ -41,6 +41,7 @@ public final class UnreferencedFiles {
       }
     }
     image.transfers().forEach(restore -> currentEpochs.add(restore.epoch().value()));
+    image.loads().forEach(load -> currentEpochs.add(load.folder().value()));
     image.servers().stream()
         .filter(server -> !server.isDead())
         .forEach(server -> neededLogs.add(server.incarnation().value()));

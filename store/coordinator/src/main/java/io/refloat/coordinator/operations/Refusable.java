@@ -25,6 +25,16 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
     return this;
   }
 
+  /** For a {@link #storableAt} that has no form for versions before {@code least}. */
+  default Refusable needing(ClusterVersion least, ClusterVersion active) {
+    if (least.isAfter(active)) {
+      throw new IllegalArgumentException(
+          "that needs cluster version %s, and the cluster is at %s: see 'refloat upgrade status'"
+              .formatted(least, active));
+    }
+    return this;
+  }
+
   /** The first step of every plan. It has nothing to undo. */
   default Next check(Step<ClusterState, ClusterChange, Effect> step) {
     return refusal(step.state()).map(why -> step.fail(why.message())).orElseGet(step::done);

@@ -1,7 +1,6 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
@@ -102,17 +101,13 @@ public record ReplaceRows(
    */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
     List<ShardState> shards = shardsIn(step.state());
-    if (keepsTable(step.state()) && shards.stream().anyMatch(ReplaceRows::hasEditsInDeadLog)) {
+    if (keepsTable(step.state()) && shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
       return step.fail("the server of one of the shards died; try again once it serves");
     }
     return walk(step)
         .flatMap(ShardWalk::close)
         .map(it -> step.waitFor(it.id()))
         .orElseGet(step::done);
-  }
-
-  private static boolean hasEditsInDeadLog(ShardState shard) {
-    return shard.phase() == Assignment.Phase.RECOVERING || !shard.contents().bequests().isEmpty();
   }
 
   private Next replace(Step<ClusterState, ClusterChange, Effect> step) {

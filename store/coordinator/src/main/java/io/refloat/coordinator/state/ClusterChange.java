@@ -28,6 +28,12 @@ public sealed interface ClusterChange {
     String snapshot();
   }
 
+  /** Of a bulk load. */
+  sealed interface OfLoad extends ClusterChange {
+    /** Its id. */
+    long load();
+  }
+
   /** Of what operators have directed. */
   sealed interface OfDirectives extends ClusterChange {}
 
@@ -194,6 +200,20 @@ public sealed interface ClusterChange {
   record TransferRecorded(Transfer transfer) implements ClusterChange {}
 
   record TransferEnded(long operation) implements ClusterChange {}
+
+  record LoadBegun(long load, TableId table, Duration clock) implements OfLoad {}
+
+  record LoadRenewed(long load, Duration clock, int percent) implements OfLoad {}
+
+  record FileStaged(long load, SortedFileRef file) implements OfLoad {}
+
+  /** Keeps the files with these numbers, in this order, and takes no more. */
+  record LoadSealed(long load, List<Long> files) implements OfLoad {}
+
+  /** Gives the files to their shards, which are at rest and have flushed everything. */
+  record LoadAttached(long load) implements OfLoad {}
+
+  record LoadDiscarded(long load) implements OfLoad {}
 
   /** The steps of an assignment that need no further data. */
   enum Advance {

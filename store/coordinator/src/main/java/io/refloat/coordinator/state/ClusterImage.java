@@ -29,7 +29,8 @@ public record ClusterImage(
     List<FencedWalState> deadLogs,
     OperatorSettings directives,
     List<Snapshot> snapshots,
-    List<Transfer> transfers) {
+    List<Transfer> transfers,
+    List<StagedLoad> loads) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<ShardState> shardsByVersion() {
@@ -59,6 +60,7 @@ public record ClusterImage(
     var named = new HashSet<String>();
     contents().forEach(held -> held.paths().forEach(named::add));
     manifests.forEach(manifest -> manifest.paths().forEach(named::add));
+    loads.forEach(load -> load.files().forEach(file -> named.add(file.path())));
     return named;
   }
 }

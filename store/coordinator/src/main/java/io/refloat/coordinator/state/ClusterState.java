@@ -35,6 +35,7 @@ public final class ClusterState {
   private final FileRefCounts files = new FileRefCounts();
   private final SnapshotRegistry snapshots = new SnapshotRegistry();
   private final Map<Long, Transfer> transfers = new TreeMap<>();
+  private final Map<Long, StagedLoad> loads = new TreeMap<>();
   private final CheckpointRefs manifests = new CheckpointRefs(files);
   private final Map<IncarnationId, FencedWalState> deadLogs = new TreeMap<>();
 
@@ -72,6 +73,7 @@ public final class ClusterState {
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
     image.transfers().forEach(it -> transfers.put(it.operation(), it));
+    image.loads().forEach(it -> loads.put(it.id(), it));
     image.snapshots().forEach(snapshots::put);
     tables.values().forEach(this::countStoredBytes);
   }
@@ -102,6 +104,7 @@ public final class ClusterState {
       case ClusterChange.OfTable ofTable -> new TableChanges(this).apply(ofTable);
       case ClusterChange.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
       case ClusterChange.OfSnapshot ofSnapshot -> new SnapshotChanges(this).apply(ofSnapshot);
+      case ClusterChange.OfLoad ofLoad -> new LoadChanges(this, loads).apply(ofLoad);
       case ClusterChange.OfDirectives ofDirectives ->
           new OperatorSettingChanges(this).apply(ofDirectives);
       case ClusterChange.TransferRecorded(var transfer) -> {
@@ -143,7 +146,8 @@ public final class ClusterState {
         List.copyOf(deadLogs.values()),
         directives,
         List.copyOf(snapshots.all()),
-        List.copyOf(transfers.values()));
+        List.copyOf(transfers.values()),
+        List.copyOf(loads.values()));
   }
 
   public IdCounters counters() {
@@ -188,6 +192,10 @@ public final class ClusterState {
 
   public Optional<Transfer> transfer(long operation) {
     return Optional.ofNullable(transfers.get(operation));
+  }
+
+  public Optional<StagedLoad> load(long id) {
+    return Optional.ofNullable(loads.get(id));
   }
 
   public FileRefCounts files() {

@@ -48,6 +48,7 @@ public final class Invariants {
   public static List<String> leftovers(ClusterImage image) {
     var check = new Invariants(image);
     check.expect(image.transfers().isEmpty(), "nobody is running %s", image.transfers());
+    image.loads().forEach(it -> check.expect(false, "nobody is running bulk load %d", it.id()));
     for (ShardState shard : image.shards()) {
       boolean wantedOpen =
           shard.goal() instanceof TargetState.Open || shard.goal() instanceof TargetState.OpenOn;

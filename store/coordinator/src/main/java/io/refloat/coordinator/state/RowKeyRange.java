@@ -8,6 +8,10 @@ import java.util.stream.Stream;
 public record RowKeyRange(RowKey start, RowKey end) {
   public static final RowKeyRange ALL = new RowKeyRange(RowKey.UNBOUNDED, RowKey.UNBOUNDED);
 
+  public boolean isEmpty() {
+    return !end.isUnbounded() && start.compareTo(end) >= 0;
+  }
+
   /** Whether every key of {@code other} is in here. */
   public boolean encloses(RowKeyRange other) {
     return (start.isUnbounded() || start.compareTo(other.start) <= 0)
@@ -26,6 +30,14 @@ public record RowKeyRange(RowKey start, RowKey end) {
     return to.isUnbounded() || from.compareTo(to) < 0
         ? Optional.of(new RowKeyRange(from, to))
         : Optional.empty();
+  }
+
+  /** The narrowest range that encloses both. */
+  public RowKeyRange spanning(RowKeyRange other) {
+    boolean endsLast =
+        end.isUnbounded() || (!other.end.isUnbounded() && end.compareTo(other.end) > 0);
+    return new RowKeyRange(
+        start.compareTo(other.start) < 0 ? start : other.start, endsLast ? end : other.end);
   }
 
   /** The keys that are not in {@code hole}, as up to two ranges. */

@@ -63,6 +63,11 @@ public record ShardState(
     return phase() == Phase.CLOSED && assignment.formerLease().isZero();
   }
 
+  /** Whether some of its edits lie, or may lie, only where a dead server has left them. */
+  public boolean hasEditsInDeadLog() {
+    return phase() == Phase.RECOVERING || !contents.bequests().isEmpty();
+  }
+
   ShardState with(ShardContents other) {
     return new ShardState(id, table, range, other, assignment, goal, version);
   }

@@ -9,11 +9,18 @@ import io.refloat.storage.Locator;
  * @param givenUp it is lost, and an operator lets the next owner go on with what is left of it
  * @param cleared its rows have been deleted. The next owner reads only its write history, so that
  *     no retry brings one back, and lets go of it with its first flush
+ * @param loadEpoch that of all its cells if a bulk load has attached it, and otherwise 0
  */
 public record SortedFileRef(
-    String path, long bytes, RowKeyRange range, Locator locator, boolean givenUp, boolean cleared) {
+    String path,
+    long bytes,
+    RowKeyRange range,
+    Locator locator,
+    boolean givenUp,
+    boolean cleared,
+    long loadEpoch) {
   public SortedFileRef(String path, long bytes, RowKeyRange range, Locator locator) {
-    this(path, bytes, range, locator, false, false);
+    this(path, bytes, range, locator, false, false, 0);
   }
 
   public SortedFileRef(String path, long bytes, RowKeyRange range) {
@@ -23,18 +30,22 @@ public record SortedFileRef(
   public SortedFileRef withRange(RowKeyRange other) {
     return other.equals(range)
         ? this
-        : new SortedFileRef(path, bytes, other, locator, givenUp, cleared);
+        : new SortedFileRef(path, bytes, other, locator, givenUp, cleared, loadEpoch);
   }
 
   SortedFileRef withLocator(Locator other) {
-    return new SortedFileRef(path, bytes, range, other, givenUp, cleared);
+    return new SortedFileRef(path, bytes, range, other, givenUp, cleared, loadEpoch);
   }
 
   SortedFileRef asGivenUp() {
-    return new SortedFileRef(path, bytes, range, locator, true, cleared);
+    return new SortedFileRef(path, bytes, range, locator, true, cleared, loadEpoch);
   }
 
   SortedFileRef asCleared() {
-    return new SortedFileRef(path, bytes, range, locator, givenUp, true);
+    return new SortedFileRef(path, bytes, range, locator, givenUp, true, loadEpoch);
+  }
+
+  SortedFileRef loadedAt(AssignmentEpoch epoch) {
+    return new SortedFileRef(path, bytes, range, locator, givenUp, cleared, epoch.value());
   }
 }

@@ -143,7 +143,8 @@ class ClusterStateTest {
             image.deadLogs(),
             image.directives(),
             image.snapshots(),
-            image.transfers());
+            image.transfers(),
+            image.loads());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

@@ -90,7 +90,7 @@ public final class ControlWire {
         .build();
   }
 
-  private static SortedFile encodeLocatedFile(FileRef file) {
+  public static SortedFile encodeLocatedFile(FileRef file) {
     return encodeFile(file).toBuilder()
         .setLocator(ByteString.copyFrom(file.locator().toBytes()))
         .build();
@@ -114,7 +114,8 @@ public final class ControlWire {
         new StoragePath(file.getPath()),
         file.getBytes(),
         decode(file.getRange()),
-        Locator.fromBytes(file.getLocator().toByteArray()));
+        Locator.fromBytes(file.getLocator().toByteArray()),
+        file.getLoadEpoch());
   }
 
   private static UnflushedEdits decodeBequest(

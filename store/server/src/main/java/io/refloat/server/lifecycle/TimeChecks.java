@@ -88,6 +88,11 @@ public final class TimeChecks {
     return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), () -> YES);
   }
 
+  /** For the one timestamp of a bulk load's file. */
+  public Check ofLoadedFile() {
+    return beforeWrite(witnesses.confirm());
+  }
+
   /**
    * A client's clock vouches for nothing, since it may have been stopped together with this one.
    *

@@ -1,7 +1,6 @@
 package io.refloat.shard.edit;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.TombstoneCounts;
@@ -16,7 +15,6 @@ import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.Schema;
-import io.refloat.shard.model.SenderBehindException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -279,7 +277,9 @@ public final class EditBuilder {
   /** A version whose timestamp came with the change. */
   private NewCell givenVersion(Column column, long timestamp, boolean isPicked, byte[] value) {
     NewCell version = version(column, timestamp, isPicked, value);
-    requireAgreedAge(column, timestamp);
+    schema
+        .named(column.family())
+        .requireAgreedAge(timestamp, change.senderMicros(), expiry.now().micros());
     return version;
   }
 
@@ -301,20 +301,6 @@ public final class EditBuilder {
         isPicked,
         family.limitsVersion(),
         value);
-  }
-
-  /**
-   * A cell that its sender stamped must last for as long as the sender expects. Only one that is
-   * past its limit by the sender's clock too may be taken while that clock is behind.
-   */
-  private void requireAgreedAge(Column column, long timestamp) {
-    long lag = expiry.now().micros() - change.senderMicros();
-    if (change.senderMicros() != 0 && lag > ClockLimits.MOST_SKEW_MICROS) {
-      long maxAge = schema.named(column.family()).maxAgeMicros();
-      if (maxAge > 0 && change.senderMicros() - timestamp < maxAge) {
-        throw new SenderBehindException(lag);
-      }
-    }
   }
 
   private NewCell tombstone(Column column) {

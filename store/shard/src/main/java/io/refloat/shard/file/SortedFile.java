@@ -146,12 +146,12 @@ public final class SortedFile {
 
   /** No cell is earlier than this. */
   public Sequence oldest() {
-    return footer.oldest();
+    return ref.loadEpoch() == 0 ? footer.oldest() : LoadedCursor.sequenceOf(ref);
   }
 
   /** No cell is later than this. */
   public Sequence newest() {
-    return footer.newest();
+    return ref.loadEpoch() == 0 ? footer.newest() : LoadedCursor.sequenceOf(ref);
   }
 
   /** Of the whole file, whatever part the shard refers to. Null if it is too old to have one. */
@@ -175,6 +175,11 @@ public final class SortedFile {
   /** Known without reading the checkpoint. */
   public Sequence checkpointAsOf() {
     return footer.checkpointAsOf();
+  }
+
+  /** The highest timestamp that had been picked. Known without reading the checkpoint. */
+  public long pickedTimestamp() {
+    return footer.pickedTimestamp();
   }
 
   /** The size of the checkpoint as it is stored. */
@@ -265,12 +270,12 @@ public final class SortedFile {
 
   /** A cursor for serving reads, which goes through the block cache. */
   public CellCursor cursor(ReadScope scope) {
-    return cachedCursor(scope);
+    return LoadedCursor.of(ref, cachedCursor(scope));
   }
 
   /** The same for a read of one row. */
   public CellCursor cursorOfRow(StoredCell beforeRow, ReadScope scope) {
-    return cachedCursor(scope).onlyFor(beforeRow);
+    return LoadedCursor.of(ref, cachedCursor(scope).onlyFor(beforeRow));
   }
 
   private FileCursor cachedCursor(ReadScope scope) {
@@ -288,11 +293,9 @@ public final class SortedFile {
   public CellCursor uncachedCursor(ReadScope scope) {
     var cells = new BlockReader(ref.path(), reader, null, scope, true);
     cells.expectUpTo(isReadWhole() ? ref.bytes() : 0);
-    return new FileCursor(
-        this,
-        new BlockReader(ref.path(), reader, null, scope, false),
-        cells,
-        new ValueChunks(new BlockReader(ref.path(), reader, null, scope, true)));
+    var indexes = new BlockReader(ref.path(), reader, null, scope, false);
+    var chunks = new BlockReader(ref.path(), reader, null, scope, true);
+    return LoadedCursor.of(ref, new FileCursor(this, indexes, cells, new ValueChunks(chunks)));
   }
 
   /** Brings blocks of any kind into the cache. */

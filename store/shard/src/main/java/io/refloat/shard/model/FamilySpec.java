@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.clock.ClockLimits;
 import java.util.List;
 
 /**
@@ -35,5 +36,19 @@ public record FamilySpec(
     return former.isEmpty() || !former.getLast().ending()
         ? present
         : Math.max(present, former.getLast().oldestKeptMicros());
+  }
+
+  /**
+   * A cell that its sender stamped must last for as long as the sender expects. Only one that is
+   * past its limit by the sender's clock too may be taken while that clock is behind.
+   */
+  public void requireAgreedAge(long timestamp, long senderMicros, long nowMicros) {
+    long lag = nowMicros - senderMicros;
+    if (senderMicros != 0
+        && lag > ClockLimits.MOST_SKEW_MICROS
+        && maxAgeMicros > 0
+        && senderMicros - timestamp < maxAgeMicros) {
+      throw new SenderBehindException(lag);
+    }
   }
 }

@@ -28,13 +28,20 @@ import java.util.Set;
  * @param eagerBalancer whether the cluster's own moves, splits and merges happen all the time, on
  *     top of the load's operations. Otherwise they have the shipped thresholds, and are rare.
  * @param racks each with one file node. With under five, the catalog has three members
+ * @param zones whether the racks lie in three zones, which faults then hit whole
  */
 public record ChaosDrill(
-    Duration length, int gateways, boolean eagerBalancer, int racks, Set<Extra> extras)
+    Duration length,
+    int gateways,
+    boolean eagerBalancer,
+    int racks,
+    boolean zones,
+    Set<Extra> extras)
     implements Drill {
   /** Five racks, so that the catalog has five members and two racks can be lost at once. */
   static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
 
+  private static final int ZONES = 3;
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
   private static final int ROW_BYTES = 400;
@@ -86,8 +93,7 @@ public record ChaosDrill(
 
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
-    LocalCluster cluster =
-        run.prepareCluster(new ClusterShape(racks, SHAPE.servers(), racks, SHAPE.coordinators()));
+    LocalCluster cluster = run.prepareCluster(shape());
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
@@ -100,6 +106,14 @@ public record ChaosDrill(
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
       return new Season(run, stage, model, hardware, lookout, catalog, extras).last(length);
     }
+  }
+
+  private ClusterShape shape() {
+    return zones
+        ? new ClusterShape(
+                racks, SHAPE.servers(), racks, ZONES, ClusterShape.safeCatalogMembers(ZONES))
+            .inZones(ZONES)
+        : new ClusterShape(racks, SHAPE.servers(), racks, SHAPE.coordinators());
   }
 
   static Hardware startOnShim(DrillRun run, LocalCluster cluster, Tuning tuning)

@@ -1,6 +1,7 @@
 package io.refloat.drill.chaos;
 
 import io.refloat.drill.chaos.Fault.Loss;
+import io.refloat.environment.RackNames;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
@@ -106,8 +107,8 @@ final class Dice {
       case CATALOG_MAJORITY -> some(layout.withRole(Role.CATALOG), layout.catalog().size() / 2 + 1);
       case COORDINATOR -> oneOf(Role.COORDINATOR, lookout.activeCoordinator(), 0.75);
       case EVERY_COORDINATOR -> layout.withRole(Role.COORDINATOR);
-      case RACK -> racks(1);
-      case TWO_RACKS -> racks(2);
+      case RACK -> hasZones() && random.nextBoolean() ? zone() : racks(1);
+      case TWO_RACKS -> hasZones() ? zone() : racks(2);
       case EVERYTHING -> layout.nodes();
       case WEAK_DISKS -> random.nextBoolean() ? weakDisks : some(weakDisks, 1);
     };
@@ -139,6 +140,15 @@ final class Dice {
   private List<Node> oneOf(Role role, Optional<Node> favourite, double odds) {
     Node any = anyOf(layout.withRole(role));
     return List.of(random.nextDouble() < odds ? favourite.orElse(any) : any);
+  }
+
+  private boolean hasZones() {
+    return !RackNames.zoneOf(layout.racks().getFirst()).isEmpty();
+  }
+
+  private List<Node> zone() {
+    String zone = RackNames.zoneOf(anyOf(layout.racks()));
+    return layout.nodes().stream().filter(it -> RackNames.zoneOf(it.rack()).equals(zone)).toList();
   }
 
   private List<Node> racks(int count) {

@@ -29,7 +29,9 @@ public enum Extra {
    * Amid the storms: snapshots, clones, restores, drops, truncates and range deletes of busy
    * tables.
    */
-  SNAPSHOTS;
+  SNAPSHOTS,
+  /** Amid the storms: bulk loads, backups and restores of busy tables. */
+  FILES;
 
   /** As it is written on a command line. */
   @Override

@@ -3,6 +3,7 @@ package io.refloat.drill.chaos;
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.load.Load;
+import io.refloat.drill.sideload.FileTrial;
 import io.refloat.drill.sideload.InterruptedScans;
 import io.refloat.drill.sideload.LargeConditions;
 import io.refloat.drill.sideload.LargeValues;
@@ -78,6 +79,7 @@ final class Extras implements AutoCloseable {
         case ALTERATIONS -> QueuedAlterations.start(lasting(extra), stage.cluster().folder());
         case TOKENS -> ReusedTokens.start(lasting(extra));
         case SNAPSHOTS -> SnapshotTrial.start(lasting(extra));
+        case FILES -> FileTrial.start(lasting(extra), stage.cluster().folder().resolve("backups"));
         case SCANS -> InterruptedScans.start(lasting(extra));
       }
     }

@@ -19,6 +19,10 @@ public enum Promise {
   WHOLE_OPERATIONS,
   /** A snapshot has every write that it should, and never changes. */
   WHOLE_SNAPSHOT,
+  /** A restored backup has every write that was acknowledged before it began, and whole rows. */
+  WHOLE_BACKUP,
+  /** A bulk load shows wholly or not at all, at one instant, in order with the writes around it. */
+  WHOLE_BULK_LOAD,
   /** A valid request may time out or be pushed back, but is never called wrong. */
   VALID_REQUEST,
   /** No promise of the store's: the check could not decide, which is never a pass. */

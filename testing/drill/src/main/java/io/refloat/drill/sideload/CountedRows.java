@@ -9,7 +9,9 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -45,13 +47,27 @@ final class CountedRows {
 
   /** The count of each row, or a large negative number for one that is not whole. */
   static long[] read(Table table) {
+    return countsIn(table.scan(Scan.all()));
+  }
+
+  static long[] countsIn(Iterable<Row> rows) {
     var counts = new long[KEYS.size()];
-    for (Row row : table.scan(Scan.all())) {
+    for (Row row : rows) {
       long count = counter(row, FIRST);
       counts[KEYS.indexOf(row.key().toStringUtf8())] =
           count == counter(row, SECOND) ? count : Integer.MIN_VALUE;
     }
     return counts;
+  }
+
+  /** Says how the counts are wrong, if any lies outside its bounds. */
+  static Optional<String> mismatch(long[] found, long[] least, long[] most) {
+    return IntStream.range(0, found.length)
+            .allMatch(i -> found[i] >= least[i] && found[i] <= most[i])
+        ? Optional.empty()
+        : Optional.of(
+            "counts %s, and should count from %s to %s"
+                .formatted(Arrays.toString(found), Arrays.toString(least), Arrays.toString(most)));
   }
 
   private static long counter(Row row, ByteString column) {

@@ -6,17 +6,14 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.drill.history.Promise;
-import io.refloat.drill.load.Load;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.Operation;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -37,7 +34,7 @@ public final class SnapshotTrial {
   private final RandomGenerator random;
   private final Consumer<String> broke;
   private final CountedRows rows;
-  private int tokens;
+  private final PatientOperator operator;
 
   /** Its tables and snapshots have names that begin with {@code table}. */
   public SnapshotTrial(
@@ -51,6 +48,7 @@ public final class SnapshotTrial {
     this.table = table;
     this.random = random;
     this.broke = broke;
+    operator = new PatientOperator(environment, client, table, random);
     rows = new CountedRows(environment, client.table(table));
   }
 
@@ -68,7 +66,7 @@ public final class SnapshotTrial {
   }
 
   public void run() throws InterruptedException {
-    insistOn(SideLoad.creation(table, SHARDS));
+    operator.insistOn(SideLoad.creation(table, SHARDS));
     rows.start();
     try {
       environment.sleep(PAUSE);
@@ -86,7 +84,7 @@ public final class SnapshotTrial {
       rows.stop();
     }
     if (exists()) {
-      insistOn(OperationRequest.dropTable(table).purging());
+      operator.insistOn(OperationRequest.dropTable(table).purging());
     }
   }
 
@@ -94,26 +92,26 @@ public final class SnapshotTrial {
   private void cloneSnapshot() throws InterruptedException {
     long[] taken = takeSnapshot();
     String clone = table + "-own";
-    insistOn(OperationRequest.compactTable(table));
-    insistOn(OperationRequest.cloneTable(table, clone));
-    insistOn(OperationRequest.deleteSnapshot(table));
-    retrying(
+    operator.insistOn(OperationRequest.compactTable(table));
+    operator.insistOn(OperationRequest.cloneTable(table, clone));
+    operator.insistOn(OperationRequest.deleteSnapshot(table));
+    operator.retrying(
         () -> client.table(clone).write(RowChange.of(CountedRows.KEYS.getFirst()).deleteRow()));
     taken[0] = 0;
-    insistOn(OperationRequest.compactTable(clone));
+    operator.insistOn(OperationRequest.compactTable(clone));
     expect("a second clone", read(clone), taken, taken);
-    insistOn(OperationRequest.dropTable(clone).purging());
+    operator.insistOn(OperationRequest.dropTable(clone).purging());
   }
 
   private void restoreSnapshot() throws InterruptedException {
     replace(OperationRequest.restoreSnapshot(table), _ -> true, takeSnapshot());
-    insistOn(OperationRequest.deleteSnapshot(table));
+    operator.insistOn(OperationRequest.deleteSnapshot(table));
   }
 
   private long[] takeSnapshot() throws InterruptedException {
-    reshape();
+    operator.reshape();
     long[] before = rows.acknowledged();
-    insistOn(OperationRequest.createSnapshot(table, table));
+    operator.insistOn(OperationRequest.createSnapshot(table, table));
     long[] after = rows.tried();
     long[] taken = readSnapshot(table);
     expect("the snapshot", taken, before, after);
@@ -122,7 +120,8 @@ public final class SnapshotTrial {
 
   private void dropFamily() throws InterruptedException {
     long[] before = rows.acknowledged();
-    long id = insistOn(OperationRequest.alterTable(table, List.of(), List.of(SideLoad.FAMILY)));
+    long id =
+        operator.insistOn(OperationRequest.alterTable(table, List.of(), List.of(SideLoad.FAMILY)));
     rows.stop();
     readUndo(id).ifPresent(kept -> expect("the alter's snapshot", kept, before, rows.tried()));
   }
@@ -140,11 +139,12 @@ public final class SnapshotTrial {
    */
   private void replace(OperationRequest request, Predicate<String> isReplaced, long[] replacement)
       throws InterruptedException {
-    reshape();
+    operator.reshape();
     long[] before = rows.acknowledged();
     boolean hasty = random.nextInt(4) == 0;
     Operation ended =
-        attempt(hasty ? request.withDeadline(Duration.ofMillis(random.nextInt(1, 100))) : request);
+        operator.attempt(
+            hasty ? request.withDeadline(Duration.ofMillis(random.nextInt(1, 100))) : request);
     environment.sleep(PAUSE);
     rows.stop();
     String what = ended.getDescription();
@@ -175,22 +175,6 @@ public final class SnapshotTrial {
         .toArray();
   }
 
-  /** Submits a split or merge, to go on beside what comes next. */
-  private void reshape() throws InterruptedException {
-    ByteString key = ByteString.copyFromUtf8(Integer.toString(random.nextInt(1, 10)));
-    try {
-      submit(
-          random.nextBoolean()
-              ? OperationRequest.splitShard(table, key)
-              : OperationRequest.mergeShards(table, key));
-    } catch (RefloatException e) {
-      // The cluster's own splits and merges may have left nothing to do there.
-      if (e.code() != RefloatException.Code.INVALID) {
-        throw e;
-      }
-    }
-  }
-
   /** Empty only if the cluster says that it has given the snapshot up for room on its disks. */
   private Optional<long[]> readUndo(long operation) throws InterruptedException {
     String name = UndoNames.of(operation);
@@ -198,7 +182,7 @@ public final class SnapshotTrial {
       return Optional.of(readSnapshot(name));
     } catch (RefloatException e) {
       if (e.code() == RefloatException.Code.NOT_FOUND
-          && retrying(() -> client.admin().operationsAfter(operation, false)).stream()
+          && operator.retrying(() -> client.admin().operationsAfter(operation, false)).stream()
               .anyMatch(
                   it -> it.getDescription().endsWith(name) && it.getSubmitter().contains("full"))) {
         return Optional.empty();
@@ -208,63 +192,24 @@ public final class SnapshotTrial {
   }
 
   private long[] readSnapshot(String name) throws InterruptedException {
-    String clone = table + "-" + tokens;
-    insistOn(OperationRequest.cloneTable(name, clone));
+    String clone = table + "-" + operator.submissions();
+    operator.insistOn(OperationRequest.cloneTable(name, clone));
     long[] counts = read(clone);
-    insistOn(OperationRequest.dropTable(clone).purging());
+    operator.insistOn(OperationRequest.dropTable(clone).purging());
     return counts;
   }
 
   private long[] read(String name) throws InterruptedException {
-    return retrying(() -> CountedRows.read(client.table(name)));
+    return operator.retrying(() -> CountedRows.read(client.table(name)));
   }
 
   private boolean exists() throws InterruptedException {
-    return retrying(client.admin()::tables).stream().anyMatch(it -> it.name().equals(table));
+    return operator.retrying(client.admin()::tables).stream()
+        .anyMatch(it -> it.name().equals(table));
   }
 
   private void expect(String what, long[] found, long[] least, long[] most) {
-    if (IntStream.range(0, found.length).anyMatch(i -> found[i] < least[i] || found[i] > most[i])) {
-      broke.accept(
-          "%s: %s counts %s, and should count from %s to %s"
-              .formatted(
-                  table,
-                  what,
-                  Arrays.toString(found),
-                  Arrays.toString(least),
-                  Arrays.toString(most)));
-    }
-  }
-
-  /** Tries again after each rollback, and returns the id of the operation that completed. */
-  private long insistOn(OperationRequest request) throws InterruptedException {
-    Operation ended;
-    do {
-      ended = attempt(request);
-    } while (ended.getState() != Operation.State.COMPLETED);
-    return ended.getId();
-  }
-
-  private Operation attempt(OperationRequest request) throws InterruptedException {
-    long id = submit(request);
-    return retrying(() -> client.admin().await(id));
-  }
-
-  private long submit(OperationRequest request) throws InterruptedException {
-    OperationRequest once = request.withToken(table + " " + ++tokens);
-    return retrying(() -> client.admin().submit(once));
-  }
-
-  private <T> T retrying(Supplier<T> call) throws InterruptedException {
-    while (true) {
-      try {
-        return call.get();
-      } catch (RefloatException e) {
-        if (!Load.isPassing(e)) {
-          throw e;
-        }
-        environment.sleep(PAUSE);
-      }
-    }
+    CountedRows.mismatch(found, least, most)
+        .ifPresent(how -> broke.accept(table + ": " + what + " " + how));
   }
 }

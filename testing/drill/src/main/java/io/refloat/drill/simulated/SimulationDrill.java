@@ -18,7 +18,9 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
     /** An {@link AnyClocksRun}. */
     EXPIRY,
     /** A {@link SnapshotRun}. */
-    SNAPSHOTS
+    SNAPSHOTS,
+    /** A {@link FileRun}. */
+    FILES
   }
 
   /**
@@ -67,6 +69,10 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
         if (parts.contains(Part.SNAPSHOTS)) {
           doing = "the simulation of snapshots";
           SnapshotRun.of(run.seed() + done);
+        }
+        if (parts.contains(Part.FILES)) {
+          doing = "the simulation of bulk loads and backups";
+          FileRun.of(run.seed() + done);
         }
       } catch (AssertionError broken) {
         run.violations().add(doing + " failed", broken);

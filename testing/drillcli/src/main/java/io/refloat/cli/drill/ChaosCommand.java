@@ -51,6 +51,17 @@ final class ChaosCommand extends DrillSubcommand {
   private int racks = 5;
 
   /**
+   * Off by default. It gains a third of all nodes failing at once, in every way that a rack can. It
+   * is off because it needs five more processes, and so that a seed means the run that it did
+   * before. Turn it on before a release. See journal/chaos-extras.md.
+   */
+  @Option(
+      names = "--zones",
+      description =
+          "Deal the racks out over three zones, with nine catalog members, and hit whole zones too.")
+  private boolean zones;
+
+  /**
    * Off by default. It adds the requests and faults behind bugs that plain chaos missed; the
    * journal lists which kind catches which. It is off because it takes minutes longer, and so that
    * a seed means the run that it did before. Turn it on before a release. See
@@ -73,6 +84,7 @@ final class ChaosCommand extends DrillSubcommand {
         gateway ? 2 : 0,
         eagerBalancer,
         racks,
+        zones,
         chosenExtras());
   }
 

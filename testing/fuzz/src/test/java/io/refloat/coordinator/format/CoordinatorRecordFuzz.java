@@ -6,6 +6,11 @@ import com.google.protobuf.Message;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.procedure.Codec;
+import io.refloat.protocol.backup.StoredTransfer;
+import io.refloat.protocol.backup.StoredTransferOperation;
+import io.refloat.protocol.bulkload.StoredAttachFiles;
+import io.refloat.protocol.bulkload.StoredLoadChange;
+import io.refloat.protocol.bulkload.StoredStageFiles;
 import io.refloat.protocol.snapshot.StoredRowsCleared;
 import io.refloat.protocol.snapshot.StoredSnapshotChange;
 import io.refloat.protocol.snapshot.StoredSnapshotOperation;
@@ -51,6 +56,11 @@ public final class CoordinatorRecordFuzz implements FuzzTarget {
     for (int tag = SnapshotOperationCodec.CREATE; tag <= SnapshotOperationCodec.REPLACE; tag++) {
       seeds.addAll(tagged(tag, StoredSnapshotOperation.getDefaultInstance()));
     }
+    seeds.addAll(tagged(190, StoredTransfer.getDefaultInstance()));
+    seeds.addAll(tagged(TransferCodec.OPERATION, StoredTransferOperation.getDefaultInstance()));
+    seeds.addAll(tagged(LoadCodec.CHANGE, StoredLoadChange.getDefaultInstance()));
+    seeds.addAll(tagged(LoadCodec.STAGE, StoredStageFiles.getDefaultInstance()));
+    seeds.addAll(tagged(LoadCodec.ATTACH, StoredAttachFiles.getDefaultInstance()));
     return seeds;
   }
 

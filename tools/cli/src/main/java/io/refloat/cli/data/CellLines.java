@@ -2,6 +2,8 @@ package io.refloat.cli.data;
 
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.Escapes;
+import io.refloat.client.BulkLoad;
+import io.refloat.client.Cell;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.Limits;
@@ -37,6 +39,14 @@ final class CellLines {
       boolean picked) {
     int bytes() {
       return row.size() + family.length() + qualifier.size() + value.size();
+    }
+
+    void addTo(BulkLoad load) {
+      if (micros.isPresent()) {
+        load.put(row, new Cell(family, qualifier, micros.getAsLong(), value, picked));
+      } else {
+        load.put(row, family, qualifier, value);
+      }
     }
 
     RowChange addTo(RowChange change) {
@@ -98,18 +108,13 @@ final class CellLines {
             family,
             Escapes.argument(fields[1].substring(colon + 1)),
             Escapes.argument(fields[2]),
-            timed ? OptionalLong.of(storable(microsOf(fields[3], picked))) : OptionalLong.empty(),
+            timed
+                ? OptionalLong.of(
+                    RowChange.checkedTimestamp(microsOf(fields[3], picked), granularity))
+                : OptionalLong.empty(),
             picked);
-    var _ = line.addTo(RowChange.of(line.row())); // checks the sizes
+    RowChange.checkCell(line.row(), line.qualifier(), line.value());
     return line;
-  }
-
-  private long storable(long micros) {
-    if (granularity == Granularity.MILLIS && micros % 1_000 != 0) {
-      throw new IllegalArgumentException(
-          "the table's granularity is milliseconds, so a timestamp must be a multiple of 1000");
-    }
-    return micros;
   }
 
   private static long microsOf(String field, boolean picked) {

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -16,6 +17,8 @@ import io.refloat.client.Table;
 import io.refloat.client.TableInfo;
 import io.refloat.protocol.text.TextLines;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code refloat import}. */
@@ -37,39 +42,84 @@ import picocli.CommandLine.Parameters;
           + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."
     },
-    footer = "refloat import metrics < cells.tsv")
+    footer = {"refloat import metrics < cells.tsv", "refloat import metrics --bulk < cells.tsv"})
 public final class ImportCommand extends ClientCommand {
   private static final int BATCH_CELLS = 20_000;
   private static final int BATCH_BYTES = 4 << 20;
+  private static final int CELLS_PER_UPDATE = 100_000;
 
   @Parameters(paramLabel = "TABLE")
   private String table;
 
+  /**
+   * Off by default. It is many times as quick on large input, and loads all or nothing. It is off
+   * because it pauses the shards for a moment and needs the role admin. Turn it on for more than
+   * some megabytes. See journal/bulk-load.md.
+   */
+  @Option(
+      names = "--bulk",
+      description =
+          "Sort the cells and attach them as files, past the log: all at one instant, or none.")
+  private boolean bulk;
+
   @Override
   protected void run(RefloatClient client) throws IOException {
     TableInfo target = client.admin().table(table);
+    long cells = bulk ? loadFiles(client, target) : writeRows(client, target);
+    output().result(Map.of("cells", cells), () -> "Imported " + cells + " cell(s).");
+  }
+
+  private long loadFiles(RefloatClient client, TableInfo target) throws IOException {
+    try (BulkLoad load = client.beginBulkLoad(table)) {
+      long cells = read(linesOf(System.in, target), "sorting", line -> line.addTo(load));
+      load.onProgress(
+          percent ->
+              output().progress(percent < 100 ? "writing files: " + percent + "%" : "attaching"));
+      load.commit();
+      return cells;
+    } catch (UncheckedIOException e) {
+      throw new CommandFailure(
+          "cannot sort in %s: %s; nothing was imported"
+              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
+          e);
+    } catch (RefloatException e) {
+      String effect =
+          e.effect() == RefloatException.Effect.NONE
+              ? "nothing was imported"
+              : "'refloat op list' says whether all was imported, or nothing";
+      throw new CommandFailure(e.getMessage() + "; " + effect, e);
+    }
+  }
+
+  private long writeRows(RefloatClient client, TableInfo target) throws IOException {
     var file = Files.createTempFile("refloat-import", ".tsv");
     try (var spool = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
       output().progress("reading");
       System.in.transferTo(Channels.newOutputStream(spool));
-      long cells = check(linesOf(spool, target));
+      long cells = read(linesOf(spool, target), "checking", _ -> {});
       write(client.table(table).pinnedTo(target.id()), linesOf(spool, target), cells);
-      output().result(Map.of("cells", cells), () -> "Imported " + cells + " cell(s).");
+      return cells;
     }
   }
 
   private static CellLines linesOf(FileChannel spool, TableInfo target) throws IOException {
-    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
-    return new CellLines(
-        Channels.newInputStream(spool.position(0)), families, target.granularity());
+    return linesOf(Channels.newInputStream(spool.position(0)), target);
   }
 
-  private long check(CellLines lines) throws IOException {
-    output().progress("checking");
+  private static CellLines linesOf(InputStream in, TableInfo target) {
+    Set<String> families = target.families().stream().map(Family::name).collect(toSet());
+    return new CellLines(in, families, target.granularity());
+  }
+
+  private long read(CellLines lines, String doing, Consumer<CellLines.Line> action)
+      throws IOException {
     long cells = 0;
     try {
-      while (lines.next() != null) {
-        cells++;
+      for (CellLines.Line line; (line = lines.next()) != null; cells++) {
+        if (cells % CELLS_PER_UPDATE == 0) {
+          output().progress("%s: %,d cells".formatted(doing, cells));
+        }
+        action.accept(line);
       }
     } catch (TextLines.BadLineException badLine) {
       throw new CommandFailure(badLine.getMessage() + "; nothing was imported", badLine);

@@ -639,6 +639,25 @@ class StoreCommandsTest {
     return succeed("shard list " + table + " --json").json();
   }
 
+  @Test
+  void aBulkImportGivesWhatAPlainOneDoesOrNothing() {
+    String lines = MARK + "0\tm:\\t\té\t@7s\r\n\nf\tm:q\told\nf\tm:q\tnew\n0\tm:\\t\tolder\t@5\n";
+    for (String how : List.of("by-rows", "by-files --bulk")) {
+      String table = how.replace(" --bulk", "");
+      succeed("table create " + table + " --family m,versions=2 --shards 2");
+      assertThat(importInto(how, lines + "cut\tm:q\toff").err())
+          .hasLineCount(1)
+          .contains("line 6", "nothing was imported");
+      assertThat(succeed("scan " + table + " --tsv").out()).isEmpty();
+
+      assertThat(importInto(how, lines).out()).contains("Imported 4");
+
+      assertThat(
+              succeed("scan " + table + " --tsv --versions 2").out().replaceAll("@\\d{16}", "@now"))
+          .isEqualTo("0\tm:\\t\té\t@7s\n0\tm:\\t\tolder\t@5\nf\tm:q\tnew\t@nows\n");
+    }
+  }
+
   private static Invocation importInto(String table, String lines) {
     return importInto(table, lines.getBytes(UTF_8));
   }

@@ -1,0 +1,100 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.StagedLoad;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Transaction;
+import io.refloat.procedure.View;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.bulkload.RecordStagedFileReply;
+import io.refloat.protocol.bulkload.RecordStagedFileRequest;
+import io.refloat.protocol.bulkload.RenewLoadReply;
+import io.refloat.protocol.bulkload.RenewLoadRequest;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Clients renew their bulk loads here, and servers report the files that they have written. */
+public final class StagingService {
+  private static final int MOST_FILES = 250_000;
+  private static final int RECORDS_PER_LEASE = 12;
+
+  private final Engine<ClusterState, ClusterChange, Effect> engine;
+
+  public StagingService(Engine<ClusterState, ClusterChange, Effect> engine) {
+    this.engine = engine;
+  }
+
+  /** Waits for the first step of a load that has only just been submitted. */
+  public CompletableFuture<RenewLoadReply> renew(RenewLoadRequest request) {
+    long id = request.getLoad();
+    return engine
+        .watch(
+            new StagedLoad.Key(id), Limits.CALL_TIMEOUT, view -> !isAboutToBegin(view, id), _ -> id)
+        .thenCompose(_ -> engine.transact(transaction -> renew(transaction, request)));
+  }
+
+  private static RenewLoadReply renew(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, RenewLoadRequest request) {
+    StagedLoad load = live(transaction, request.getLoad());
+    Duration now = transaction.clock().truncatedTo(ChronoUnit.MILLIS);
+    int percent = Math.clamp(request.getPercent(), load.percent(), 100);
+    if (percent != load.percent()
+        || now.minus(load.renewed()).compareTo(StagedLoad.LEASE.dividedBy(RECORDS_PER_LEASE)) > 0) {
+      transaction.change(new ClusterChange.LoadRenewed(load.id(), now, percent));
+    }
+    return RenewLoadReply.newBuilder()
+        .setFolderEpoch(load.folder().value())
+        .setSchema(StateWire.schema(load.schema()))
+        .build();
+  }
+
+  /** A file that is refused is left to the sweep. */
+  public CompletableFuture<RecordStagedFileReply> recordFile(RecordStagedFileRequest request) {
+    return engine.transact(
+        transaction -> {
+          StagedLoad load = live(transaction, request.getLoad());
+          if (load.sealed()) {
+            throw refusal("the files of bulk load " + load.id() + " have been chosen already");
+          }
+          if (load.files().size() >= MOST_FILES) {
+            throw refusal("a bulk load has at most " + MOST_FILES + " files");
+          }
+          transaction.change(
+              new ClusterChange.FileStaged(load.id(), StateWire.file(request.getFile())));
+          return RecordStagedFileReply.getDefaultInstance();
+        });
+  }
+
+  private static boolean isAboutToBegin(View<ClusterState> view, long id) {
+    return view.state().load(id).isEmpty()
+        && view.procedure(new ProcedureId(id)).filter(it -> !it.ended()).isPresent();
+  }
+
+  private static StagedLoad live(View<ClusterState> view, long id) {
+    StagedLoad load =
+        view.state()
+            .load(id)
+            .orElseThrow(
+                () ->
+                    refusal(
+                        "bulk load %d has ended, or never began: see 'refloat op show %d'"
+                            .formatted(id, id)));
+    Optional<String> misfit = load.misfitIn(view.state());
+    if (misfit.isPresent()) {
+      throw refusal(misfit.get());
+    }
+    return load;
+  }
+
+  private static StatusRuntimeException refusal(String why) {
+    return Status.FAILED_PRECONDITION.withDescription(why).asRuntimeException();
+  }
+}

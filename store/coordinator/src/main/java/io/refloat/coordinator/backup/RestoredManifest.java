@@ -1,0 +1,106 @@
+package io.refloat.coordinator.backup;
+
+import io.refloat.backup.BackupException;
+import io.refloat.coordinator.format.SnapshotCodec;
+import io.refloat.coordinator.state.AssignmentEpoch;
+import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.SnapshotHead;
+import io.refloat.coordinator.state.SnapshotPart;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.backup.BackupFile;
+import io.refloat.protocol.backup.BackupManifest;
+import io.refloat.protocol.snapshot.StoredSnapshotPart;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A backup's manifest, with its files given paths in this cluster. It comes from outside, and the
+ * core must never be handed a change that it cannot apply, so all of it is judged here first.
+ */
+record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<BackupFile> files) {
+  /** Leaves room for every later epoch. */
+  private static final long HIGHEST_EPOCH = Long.MAX_VALUE / 2;
+
+  /** Throws a {@link BackupException} if no table can be made of it. */
+  static RestoredManifest of(BackupManifest manifest, String snapshot, AssignmentEpoch folder) {
+    long latest = manifest.getLatestEpoch();
+    require(latest >= 0 && latest <= HIGHEST_EPOCH, "its epoch is out of range");
+    var byOldPath = new LinkedHashMap<String, BackupFile>();
+    for (BackupFile file : manifest.getFilesList()) {
+      String path = StorageLayout.sortedFile(folder.value(), byOldPath.size());
+      byOldPath.putIfAbsent(file.getPath(), file.toBuilder().setPath(path).build());
+    }
+    List<StoredSnapshotPart> parts =
+        manifest.getPartsList().stream().map(it -> moved(it, byOldPath)).toList();
+    requireWholeTable(parts, latest);
+    return new RestoredManifest(headOf(manifest, snapshot), parts, List.copyOf(byOldPath.values()));
+  }
+
+  private static SnapshotHead headOf(BackupManifest manifest, String snapshot) {
+    SnapshotHead head;
+    try {
+      head = SnapshotCodec.decode(manifest.getHead().toBuilder().setName(snapshot).build());
+    } catch (RuntimeException e) {
+      throw new BackupException("the backup is damaged: " + e.getMessage(), e);
+    }
+    require(head.isOfWholeTable() && !head.isForUndo(), "it is not of a whole table");
+    var ids = new HashSet<Integer>();
+    var names = new HashSet<String>();
+    for (FamilyDescriptor it : head.schema().families()) {
+      require(
+          it.id() >= 0
+              && it.id() <= head.schema().lastFamilyId()
+              && ids.add(it.id())
+              && names.add(it.name()),
+          "its families contradict each other");
+    }
+    return head;
+  }
+
+  /** A locator means nothing in another cluster, or worse, means some other file. */
+  private static StoredSnapshotPart moved(
+      StoredSnapshotPart part, Map<String, BackupFile> byOldPath) {
+    StoredSnapshotPart.Builder moved = part.toBuilder();
+    for (var reference : moved.getFilesBuilderList()) {
+      BackupFile file = byOldPath.get(reference.getPath());
+      if (file == null || file.getBytes() != reference.getBytes()) {
+        throw new BackupException("the backup is damaged: it lacks " + reference.getPath());
+      }
+      reference.setPath(file.getPath()).clearLocator();
+    }
+    return moved.build();
+  }
+
+  private static void requireWholeTable(List<StoredSnapshotPart> parts, long latestEpoch) {
+    RowKey reached = RowKey.UNBOUNDED;
+    boolean ended = false;
+    for (StoredSnapshotPart stored : parts) {
+      require(stored.getUnflushedCount() == 0, "it refers to a log");
+      SnapshotPart part = SnapshotCodec.decode(stored);
+      RowKeyRange range = part.range();
+      require(
+          !ended && range.start().equals(reached) && !range.isEmpty(),
+          "its shards do not fit together");
+      for (SortedFileRef file : part.contents().files()) {
+        require(
+            !file.range().isEmpty() && range.encloses(file.range()),
+            "a file lies outside its shard");
+        require(file.loadEpoch() >= 0 && file.loadEpoch() <= latestEpoch, "a file is too new");
+      }
+      reached = range.end();
+      ended = reached.isUnbounded();
+    }
+    require(ended, "it lacks some shards");
+  }
+
+  private static void require(boolean sound, String otherwise) {
+    if (!sound) {
+      throw new BackupException("the backup is damaged: " + otherwise);
+    }
+  }
+}

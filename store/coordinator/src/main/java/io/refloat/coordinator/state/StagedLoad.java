@@ -1,0 +1,75 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.StorageLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The files of a bulk load, until they are attached or discarded.
+ *
+ * @param id that of the operation which stages them
+ * @param schema the table's, as the load began
+ * @param folder the epoch under which its files lie, which the sweep leaves alone
+ * @param renewed when it was last heard of, by the clock of active coordinators
+ * @param sealed whether the files to attach have been chosen. Until then one may be listed twice
+ */
+public record StagedLoad(
+    long id,
+    TableDescriptor schema,
+    AssignmentEpoch folder,
+    Duration renewed,
+    int percent,
+    boolean sealed,
+    List<SortedFileRef> files) {
+  /** A load that is not renewed for so long has been abandoned. */
+  public static final Duration LEASE = Duration.ofMinutes(1);
+
+  /** Is woken by each change. */
+  public record Key(long id) {}
+
+  public String pathOf(long file) {
+    return StorageLayout.sortedFile(folder.value(), file);
+  }
+
+  public Map<String, SortedFileRef> filesByPath() {
+    var byPath = new LinkedHashMap<String, SortedFileRef>();
+    files.forEach(file -> byPath.put(file.path(), file));
+    return byPath;
+  }
+
+  /** Each cell carries its family's id, and how often that family's limits had been raised. */
+  public Optional<String> misfitIn(ClusterState state) {
+    TableState table = state.tableNamed(schema.name()).orElse(null);
+    if (table == null || !table.id().equals(schema.table())) {
+      return Optional.of("table '" + schema.name() + "' was dropped or restored during the load");
+    }
+    return schema.families().stream()
+        .filter(
+            then ->
+                table.schema().families().stream()
+                    .noneMatch(now -> now.id() == then.id() && now.former().equals(then.former())))
+        .findFirst()
+        .map(
+            it ->
+                "family '%s' was dropped, or had a limit raised, during the load"
+                    .formatted(it.name()));
+  }
+
+  StagedLoad renewedAt(Duration clock, int percentDone) {
+    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, files);
+  }
+
+  StagedLoad plus(SortedFileRef file) {
+    var more = new ArrayList<>(files);
+    more.add(file);
+    return new StagedLoad(id, schema, folder, renewed, percent, sealed, more);
+  }
+
+  StagedLoad sealedWith(List<SortedFileRef> chosen) {
+    return new StagedLoad(id, schema, folder, renewed, percent, true, chosen);
+  }
+}

@@ -1,0 +1,121 @@
+package io.refloat.server.bulkload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.refloat.protocol.PackedCell;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.CellType;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the cells that a client sends for one file, gives them timestamps, and passes them on. */
+final class StagedCells {
+  private final Schema schema;
+  private final KeyRange shardRange;
+  private final Times times;
+  private final long pickedTimestamp;
+  private final Consumer<StoredCell> sink;
+  private final PackedCell last = new PackedCell();
+  private final StoredCell stored = new StoredCell();
+
+  /**
+   * A cell without a timestamp waits here while those of its column pass that lie in the future.
+   */
+  private final PackedCell untimed = new PackedCell();
+
+  private boolean holdsUntimed;
+  private byte @Nullable [] firstRow;
+
+  /**
+   * As the file was begun, in microseconds: the shard's next timestamp, the time, and the client's.
+   */
+  record Times(long picked, long now, long ofSender) {}
+
+  StagedCells(Schema schema, KeyRange shardRange, Times times, Consumer<StoredCell> sink) {
+    this.times = times;
+    this.schema = schema;
+    this.shardRange = shardRange;
+    this.pickedTimestamp = schema.roundedDown(times.picked());
+    this.sink = sink;
+  }
+
+  /** Throws an {@link IllegalArgumentException} for a bad cell, and is then of no more use. */
+  void addAll(byte[] chunk) {
+    var cells = ByteBuffer.wrap(chunk);
+    var cell = new PackedCell();
+    for (int offset = 0; offset < chunk.length; offset = cell.end()) {
+      add(cell.moveToReceived(cells, offset));
+    }
+  }
+
+  private void add(PackedCell cell) {
+    if (firstRow == null) {
+      firstRow = cell.copyRow();
+    } else {
+      checkArgument(last.compareTo(cell) < 0, "the cells are not in order");
+    }
+    last.moveTo(cell);
+    if (holdsUntimed) {
+      boolean sameColumn = cell.timestamp() >= pickedTimestamp && untimed.compareColumn(cell) == 0;
+      if (!sameColumn) {
+        releaseUntimed();
+      } else if (cell.timestamp() == pickedTimestamp) {
+        return;
+      }
+    }
+    if (cell.timestamp() == PackedCell.NO_TIMESTAMP) {
+      untimed.moveTo(cell);
+      holdsUntimed = true;
+    } else {
+      pass(cell, cell.timestamp());
+    }
+  }
+
+  /** Returns the narrowest range that has all the rows. */
+  KeyRange finish() {
+    if (firstRow == null) {
+      throw new IllegalArgumentException("a file needs at least one cell");
+    }
+    releaseUntimed();
+    byte[] lastRow = last.copyRow();
+    var rows = new KeyRange(firstRow, Arrays.copyOf(lastRow, lastRow.length + 1));
+    checkArgument(shardRange.covers(rows), "a row lies outside of the shard");
+    return rows;
+  }
+
+  long pickedTimestamp() {
+    return pickedTimestamp;
+  }
+
+  private void releaseUntimed() {
+    if (holdsUntimed) {
+      pass(untimed, pickedTimestamp);
+      holdsUntimed = false;
+    }
+  }
+
+  private void pass(PackedCell cell, long timestamp) {
+    FamilySpec family = schema.withId(cell.family());
+    if (family == null) {
+      throw new IllegalArgumentException("a family has been dropped during the load");
+    }
+    checkArgument(
+        schema.roundedDown(timestamp) == timestamp, "a timestamp is too fine for the table");
+    if (cell.timestamp() != PackedCell.NO_TIMESTAMP) {
+      family.requireAgreedAge(timestamp, times.ofSender(), times.now());
+    }
+    var in = new ByteReader(cell.array(), cell.rowStart(), cell.end());
+    stored.readRow(in, cell.rowEnd() - cell.rowStart());
+    stored.readColumn(CellType.PUT, family.id(), in, cell.qualifierEnd() - cell.rowEnd());
+    stored.readValue(in, in.remaining());
+    stored.setVersion(timestamp, 0, 0);
+    stored.setLimitsVersion(cell.isPicked() ? StoredCell.PICKED : 0, family.limitsVersion());
+    sink.accept(stored);
+  }
+}

@@ -1,0 +1,202 @@
+package io.refloat.server.bulkload;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.bulkload.AppendCellsReply;
+import io.refloat.protocol.bulkload.AppendCellsRequest;
+import io.refloat.protocol.bulkload.RecordStagedFileRequest;
+import io.refloat.protocol.bulkload.RenewLoadReply;
+import io.refloat.protocol.bulkload.RenewLoadRequest;
+import io.refloat.protocol.bulkload.StagedFilesGrpc;
+import io.refloat.protocol.bulkload.StagingGrpc;
+import io.refloat.server.hosting.ControlWire;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShardId;
+import io.refloat.server.lifecycle.ServerClock;
+import io.refloat.server.lifecycle.TimeChecks;
+import io.refloat.server.rpc.DataService;
+import io.refloat.shard.Shard;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.SenderBehindException;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the files of bulk loads. A file is begun by the owner of its rows, which alone knows a
+ * timestamp above theirs. From then on it does not matter what becomes of the shard.
+ */
+public final class StagedFileService {
+  private static final int MOST_OPEN_FILES = 16;
+  private static final int HEAP_PER_CHUNK_BYTE = 3;
+
+  /** For a file's next chunk, and for the coordinator. */
+  private static final Duration PATIENCE = Limits.CALL_TIMEOUT.multipliedBy(3);
+
+  private final Supplier<DataService.@Nullable Desk> desk;
+  private final ServerClock clock;
+  private final TimeChecks time;
+  private final SharedStorage storage;
+  private final ActiveCoordinator coordinator;
+  private final MemoryBudget budget;
+  private final Environment environment;
+  private final Semaphore room = new Semaphore(MOST_OPEN_FILES);
+
+  /** By the chunk that each awaits. Whoever removes one must close it or put it back. */
+  private final Map<Chunk, StagedFileWriter> waiting = new ConcurrentHashMap<>();
+
+  private record Chunk(long load, long file, int number) {}
+
+  public StagedFileService(
+      Supplier<DataService.@Nullable Desk> desk,
+      ServerClock clock,
+      TimeChecks time,
+      SharedStorage storage,
+      ActiveCoordinator coordinator,
+      MemoryBudget budget,
+      Environment environment) {
+    this.desk = desk;
+    this.clock = clock;
+    this.time = time;
+    this.storage = storage;
+    this.coordinator = coordinator;
+    this.budget = budget;
+    this.environment = environment;
+  }
+
+  public void addTo(Routes routes, long arrivingBytes) {
+    routes.add(
+        StagedFilesGrpc.getAppendMethod(),
+        arrivingBytes,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> answer(request), work -> environment.startDedicated("stage-file", work)));
+  }
+
+  private AppendCellsReply answer(AppendCellsRequest request) {
+    long heapBytes = (long) HEAP_PER_CHUNK_BYTE * request.getCells().size();
+    try (var _ = budget.reserve(MemoryBudget.Use.COMPACTION, heapBytes)) {
+      return AppendCellsReply.newBuilder().setFile(append(request)).build();
+    } catch (StorageException e) {
+      throw e.reason() == StorageException.Reason.FULL
+          ? full()
+          : unavailable(String.valueOf(e.getMessage()));
+    } catch (SenderBehindException e) {
+      // The call may only have been held up.
+      throw unavailable(String.valueOf(e.getMessage()));
+    } catch (ExecutionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw unavailable("the server is stopping");
+    }
+  }
+
+  private long append(AppendCellsRequest request) throws InterruptedException, ExecutionException {
+    boolean isFirst = request.getChunk() == 0;
+    long file = isFirst ? environment.secureRandom().nextLong(Long.MAX_VALUE) : request.getFile();
+    var chunk = new Chunk(request.getLoad(), file, request.getChunk());
+    StagedFileWriter writer = isFirst ? open(request, file) : waiting.remove(chunk);
+    if (writer == null) {
+      throw unavailable("the server has given that file up");
+    }
+    boolean goesOn = false;
+    try {
+      if (storage.space().isFull()) {
+        throw full();
+      }
+      writer.append(request.getCells().toByteArray());
+      if (request.getLast()) {
+        report(request.getLoad(), writer.commit());
+      }
+      goesOn = !request.getLast();
+    } finally {
+      if (goesOn) {
+        await(new Chunk(chunk.load(), file, chunk.number() + 1), writer);
+      } else {
+        close(writer);
+      }
+    }
+    return file;
+  }
+
+  private StagedFileWriter open(AppendCellsRequest request, long file)
+      throws InterruptedException, ExecutionException {
+    var renewal = RenewLoadRequest.newBuilder().setLoad(request.getLoad()).build();
+    RenewLoadReply load = coordinator.call(StagingGrpc.getRenewMethod(), renewal, PATIENCE).get();
+    DataService.Desk current = desk.get();
+    HostedShard hosted =
+        current == null ? null : current.shards().find(new HostedShardId(request.getShardId()));
+    Shard shard = hosted == null ? null : hosted.serving();
+    if (hosted == null || shard == null || hosted.table() != load.getSchema().getId()) {
+      throw unavailable("the shard is not open here");
+    }
+    boolean limitsAge = hosted.schema().limitsAge();
+    TimeChecks.Check check = time.ofLoadedFile();
+    if ((!check.before().get() && limitsAge) || !check.mayBegin().getAsBoolean()) {
+      throw unavailable("the server is not sure of the time");
+    }
+    if (!room.tryAcquire()) {
+      throw unavailable("the server is writing " + MOST_OPEN_FILES + " such files already");
+    }
+    try {
+      var path = new StoragePath(StorageLayout.sortedFile(load.getFolderEpoch(), file));
+      var times =
+          new StagedCells.Times(
+              shard.timestampForLoad(), clock.now().micros(), request.getWallMicros());
+      return new StagedFileWriter(storage, path, hosted, times);
+    } catch (RuntimeException e) {
+      room.release();
+      throw e;
+    }
+  }
+
+  private void report(long load, FileRef file) throws InterruptedException, ExecutionException {
+    var report =
+        RecordStagedFileRequest.newBuilder()
+            .setLoad(load)
+            .setFile(ControlWire.encodeLocatedFile(file));
+    coordinator.call(StagingGrpc.getRecordFileMethod(), report.build(), PATIENCE).get();
+  }
+
+  private void await(Chunk next, StagedFileWriter writer) {
+    waiting.put(next, writer);
+    environment.after(
+        PATIENCE,
+        () -> {
+          StagedFileWriter abandoned = waiting.remove(next);
+          if (abandoned != null) {
+            environment.start("discard-file", () -> close(abandoned));
+          }
+        });
+  }
+
+  private void close(StagedFileWriter writer) {
+    room.release();
+    writer.close();
+  }
+
+  private StatusRuntimeException full() {
+    return Status.OUT_OF_RANGE
+        .withDescription("storage is full: " + storage.space().detail())
+        .asRuntimeException();
+  }
+
+  private static StatusRuntimeException unavailable(String why) {
+    return Status.UNAVAILABLE.withDescription(why).asRuntimeException();
+  }
+}

@@ -1,0 +1,46 @@
+package io.refloat.server.bulkload;
+
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.shard.LoadedFiles;
+import io.refloat.shard.ShardSettings;
+import io.refloat.shard.file.FileLayout;
+import io.refloat.shard.file.SortedFileWriter;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+
+/** One file of a bulk load, while it is being written. For one thread at a time. */
+final class StagedFileWriter implements AutoCloseable {
+  /** That of a compaction's output, since the file may last as long. */
+  private static final FileLayout LAYOUT = FileLayout.of(ShardSettings.DEFAULT.blockBytes(), 1);
+
+  private final StoragePath path;
+  private final FileWriter file;
+  private final SortedFileWriter writer;
+  private final StagedCells cells;
+
+  StagedFileWriter(
+      SharedStorage storage, StoragePath path, HostedShard shard, StagedCells.Times times) {
+    this.path = path;
+    file = storage.createFile(path);
+    writer = new SortedFileWriter(file::write, LAYOUT);
+    cells = new StagedCells(shard.schema(), shard.range(), times, writer::add);
+  }
+
+  void append(byte[] chunk) {
+    cells.addAll(chunk);
+  }
+
+  FileRef commit() {
+    KeyRange rows = cells.finish();
+    long bytes = writer.finish(LoadedFiles.checkpoint(cells.pickedTimestamp()));
+    return new FileRef(path, bytes, rows, file.commit());
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}
