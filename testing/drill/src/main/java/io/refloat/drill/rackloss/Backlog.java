@@ -128,14 +128,15 @@ final class Backlog {
   private long fill(List<Shares> shares, WarmUp warmUp) throws InterruptedException {
     int rowBytes = plan.shape().load(run.seed()).withSchema(plan.schema()).bulkRowBytes();
     long most = isOutside() ? wantedBytes() / rowBytes / FEWEST_ROUNDS_OUTSIDE : Long.MAX_VALUE;
-    long flushes = session.team().fromFirst("the flushes", Long.class, () -> flushesOf(inspect()));
     long rows = wantedBytes() / rowBytes / 20 + 1;
     long written = 0;
     for (int round = 0; round < ROUNDS && rows > 0; round++) {
       run.step("writing %,d rows to each of %d servers".formatted(rows, carriers.size()));
+      long before = session.team().fromFirst("the edits", Long.class, () -> editsOf(inspect()));
+      long expected = before + rows * carriers.size();
       long from = session.load().now();
       written += session.load().fill(shares, rows, rowBytes, Writers.BATCHED);
-      long lacking = session.team().fromFirst("the backlog", Long.class, () -> look(flushes));
+      long lacking = session.team().fromFirst("the backlog", Long.class, () -> look(expected));
       if (isOutside()) {
         long nanosPerRow =
             session.team().max("the fill's pace", session.load().now() - from) / rows;
@@ -147,15 +148,16 @@ final class Backlog {
   }
 
   /** Gives how many more rows each server is to get. */
-  private long look(long flushesAtFirst) {
+  private long look(long expectedEdits) {
     List<InspectReply> servers = inspect();
     long bytes = servers.stream().mapToLong(InspectReply::getUnflushedBytes).sum();
     long unsplit = servers.stream().mapToLong(InspectReply::getUnsplitBytes).sum();
-    long edits = servers.stream().mapToLong(InspectReply::getUnflushedEdits).sum();
+    long edits = editsOf(servers);
     run.step(
         "they hold %,d MB of log (%,d MB unsplit) and %,d edits"
             .formatted(bytes >> 20, unsplit >> 20, edits));
-    boolean flushed = flushesOf(servers) > flushesAtFirst;
+    // Whatever the settings, a few hot shards flush for the sake of their reads.
+    boolean flushed = edits < expectedEdits / 10 * 9;
     if (flushed && isOutside()) {
       throw new IllegalStateException(
           "a server that is to build up log has flushed; start it with --flush-memory-mb,"
@@ -173,8 +175,8 @@ final class Backlog {
     return session.inspector().requireAll(carriers);
   }
 
-  private static long flushesOf(List<InspectReply> servers) {
-    return servers.stream().mapToLong(InspectReply::getFlushes).sum();
+  private static long editsOf(List<InspectReply> servers) {
+    return servers.stream().mapToLong(InspectReply::getUnflushedEdits).sum();
   }
 
   private boolean isOutside() {
