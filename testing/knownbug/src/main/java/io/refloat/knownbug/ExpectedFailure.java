@@ -31,6 +31,6 @@ final class ExpectedFailure implements InvocationInterceptor {
         "The known bug "
             + id
             + " no longer shows. If it is cured, take away its mark, and bring"
-            + " its page in the journal and the README's known issues up to date.");
+            + " its page in the journal and docs/known-issues.md up to date.");
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /**
  * Marks a {@code @Test} that shows a bug which is still open. The test runs, and passes as long as
  * its body fails in the way that it names. Once the body passes the test fails, so that whoever
- * cured the bug takes away this mark and the bug's line in the README.
+ * cured the bug takes away this mark and the bug's line in docs/known-issues.md.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
