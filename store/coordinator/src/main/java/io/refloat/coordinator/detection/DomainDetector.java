@@ -60,7 +60,11 @@ final class DomainDetector {
   private long round;
   private int blindRounds;
   private long blameFrom;
-  private double noise;
+
+  /** Among hundreds of machines one has always just stalled, which says nothing about racks. */
+  private double rackNoise;
+
+  private double machineNoise;
 
   DomainDetector(Findings findings) {
     this.findings = findings;
@@ -99,7 +103,8 @@ final class DomainDetector {
   /** Judges the round that has ended, and says whom to probe in the next. */
   List<ProbedNode> nextRound() {
     round++;
-    noise *= NOISE_KEPT;
+    rackNoise *= NOISE_KEPT;
+    machineNoise *= NOISE_KEPT;
     boolean counts = hearsMostRacks() && round >= blameFrom;
     var targets = new ArrayList<ProbedNode>();
     for (FailureDomain rack : racks.values()) {
@@ -189,6 +194,7 @@ final class DomainDetector {
 
   private void advance(DomainSilence silence) {
     silence.rounds++;
+    double noise = silence.domain.isRack() ? rackNoise : machineNoise;
     double stretch = Math.max(1, TIMES_THE_NOISE * noise / ROUNDS_TO_GIVE_UP);
     if (silence.stage == Stage.BRIEF && silence.rounds >= (int) (ROUNDS_TO_SUSPECT * stretch)) {
       silence.stage = Stage.SUSPECTED;
@@ -199,6 +205,7 @@ final class DomainDetector {
     int limit = (int) (ROUNDS_TO_GIVE_UP * stretch) + stallOf(silence.domain);
     if (silence.stage == Stage.SUSPECTED && silence.isSeconded && silence.rounds >= limit) {
       silence.stage = Stage.LOST;
+      silence.hadVerdict = true;
       findings.lost(silence);
     }
   }
@@ -207,8 +214,12 @@ final class DomainDetector {
     FailureDomain domain = silence.domain;
     domain.silence = null;
     long lasted = round - silence.beganAt;
-    if (silence.isSudden && silence.rounds < ROUNDS_TO_GIVE_UP) {
-      noise = Math.max(noise, silence.rounds);
+    boolean flaps =
+        silence.hadVerdict || (stallOf(domain) > 0 && silence.rounds >= ROUNDS_TO_GIVE_UP);
+    if (silence.isSudden && !flaps) {
+      int noise = Math.min(silence.rounds, ROUNDS_TO_GIVE_UP);
+      machineNoise = Math.max(machineNoise, noise);
+      rackNoise = Math.max(rackNoise, domain.isRack() ? noise : 0);
     } else if (silence.isSudden && lasted <= LONGEST_STALL) {
       domain.longestStall = Math.max(stallOf(domain), (int) lasted);
       domain.stalledAt = round;

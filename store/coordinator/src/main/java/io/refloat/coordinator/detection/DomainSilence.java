@@ -37,6 +37,8 @@ final class DomainSilence {
   /** Whether a node elsewhere has found it silent too. */
   boolean isSeconded;
 
+  boolean hadVerdict;
+
   DomainSilence(FailureDomain domain, long round) {
     this.domain = domain;
     beganAt = round;

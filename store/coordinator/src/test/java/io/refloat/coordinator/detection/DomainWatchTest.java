@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 /** Racks a to d each have one machine, with a server and a file node. All times are virtual. */
 class DomainWatchTest {
   private final Map<WatchedNode, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final Map<String, String> racksByHost =
+      new TreeMap<>(Map.of("a", "a", "b", "b", "c", "c", "d", "d"));
   private final SilenceFeed feed = new SilenceFeed();
   private final Set<String> everLost = new HashSet<>();
   private final Set<String> droppingDatagrams = new HashSet<>();
@@ -111,6 +114,41 @@ class DomainWatchTest {
         });
   }
 
+  @Test
+  void aLongerStallThatBroughtNoVerdictIsForgottenAsSoon() {
+    run(
+        simulation -> {
+          stall(simulation, "b", 130);
+          stall(simulation, "d", 250);
+          sleep(simulation, 20_000);
+          assertThat(everLost).isEmpty();
+
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 205);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
+  @Test
+  void oneMachinesStallDoesNotDelayTheVerdictOnARack() {
+    racksByHost.put("e", "b");
+    run(
+        simulation -> {
+          Predicate<WatchedNode> machine = it -> it.address().host().equals("e");
+          for (int millis = 100; millis <= 190; millis += 10) {
+            each(machine, SimulatedNode::pause);
+            sleep(simulation, millis);
+            each(machine, SimulatedNode::resume);
+            sleep(simulation, 200);
+          }
+          assertThat(everLost).isEmpty();
+
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 205);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
   private void stall(Simulation simulation, String rack, int millis) throws InterruptedException {
     each(in(rack), SimulatedNode::pause);
     sleep(simulation, millis);
@@ -123,10 +161,11 @@ class DomainWatchTest {
     Simulation.run(
         1,
         simulation -> {
-          for (String rack : List.of("a", "b", "c", "d")) {
-            start(simulation, new WatchedNode(new Address(rack, 1), rack, false));
-            start(simulation, new WatchedNode(new Address(rack, 2), rack, true));
-          }
+          racksByHost.forEach(
+              (host, rack) -> {
+                start(simulation, new WatchedNode(new Address(host, 1), rack, false));
+                start(simulation, new WatchedNode(new Address(host, 2), rack, true));
+              });
           var own = new Address("a", 3);
           SimulatedNode node = start(simulation, new WatchedNode(own, "a", false));
           node.network().version().learn(ClusterVersion.V6);
