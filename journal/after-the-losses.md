@@ -14,7 +14,7 @@ Neither was traced. The symptom and the rate are those of [C44](bug-woken-machin
 
 ## What should come next
 
-1. **Losses and wrong answers that have a cure which is not built.** They come before any work on speed. [K34's last second](independent-test-of-durability.md), [parts of C44, C48, C91 and C1](independent-test-of-time.md), and [K18](bug-abandoned-attempt-lands-after-its-retry.md#the-ping-is-the-cure-that-is-left).
+1. **Losses and wrong answers that have a cure which is not built.** They come before any work on speed. [K34's last second](independent-test-of-durability.md), [parts of C44, C48, C91 and C1](independent-test-of-time.md), and [K18](bug-abandoned-attempt-lands-after-its-retry.md#the-ping).
    The new clocks are also [weaker than the old](anchored-clocks.md) where a client is suspended with its server, and the same test saw expiry 106 s late, which was [traced later](two-long-waits.md).
 2. **A possible slowdown.** [`twentieth`](twentieth-after-the-losses.md) was much slower in two runs of three, and its p99 before the fault about doubled in all three. Outages in `storms` were 20 and 23.5 s, against 4 to 6 s at `0c425d1a`.
    Nothing has been isolated. Time `--max-age 0 --shared-probe` first. Our guesses are the sync that a read pays for [a horizon](horizons.md), witnesses for each write when client and server share a machine, the catalog's records of logs' lengths, and the listing of flush notes in each recovery.

@@ -24,15 +24,21 @@ make_release() {
 
 gather_release() {
   local build=$1 into=$2
-  mkdir -p "$into"/{bin,docs,scripts}
+  mkdir -p "$into"/{bin,scripts}
   cp -R "$build"/{lib,lib-drill} "$root/LICENSE" "$into"
   mv "$into"/lib/refloat-shim-*.jar "$into/lib-drill"
   cp "$root/scripts/released-refloat" "$into/bin/refloat"
-  cp "$root"/scripts/{jdk.sh,launch.sh,jvm.options} "$into/scripts"
-  cp "$root"/docs/{bigtable,deploying,operations}.md "$into/docs"
-  cp -R "$root/deploy" "$into"
+  cp "$root"/scripts/{Export.java,jdk.sh,launch.sh,jvm.options} "$into/scripts"
+  cp -R "$root"/{README.md,CHANGELOG.md,deploy,docs,examples,journal} "$into"
+  unlink_sources "$into"
   git -C "$root" describe --always --dirty --abbrev=12 >"$into/COMMIT" 2>/dev/null || echo unknown >"$into/COMMIT"
   list_jars "$into/lib"
+}
+
+# The archive has no sources, so its pages keep only the words of their links to them.
+unlink_sources() {
+  local sources='CONTRIBUTING|pom.xml|(base|clients|files|models|scripts|store|testing|tools)/'
+  find "$1" -name '*.md' -exec sed -i -E "s,\[([^]]*)\]\((\.\./)*($sources)[^)]*\),\1,g" {} +
 }
 
 # One jar names the others. With lib/* their order would be the file system's, which a copy does

@@ -32,6 +32,7 @@ tar -xzf "$archive" -C "$scratch"
 cd "$scratch"
 
 unpacked=$(echo "$scratch"/refloat-*)
+"$JAVA_HOME/bin/java" "$root/scripts/CheckLinks.java" "$unpacked" || fail "its pages have dead links"
 home=$unpacked refloat --help >/dev/null || fail "it does not run before it is prepared"
 home=$unpacked refloat prepare || fail "it cannot be prepared"
 cp -Rp "$unpacked" "$home" && rm -rf "$unpacked"

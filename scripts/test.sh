@@ -63,6 +63,7 @@ run_suite() {
       ;;
     static)
       start lint
+      start "$JAVA_HOME/bin/java" scripts/CheckLinks.java "$root"
       start try_release
       ;;
   esac

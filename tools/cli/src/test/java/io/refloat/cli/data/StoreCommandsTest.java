@@ -602,18 +602,30 @@ class StoreCommandsTest {
 
   @Test
   void theExampleInTheReadmeRuns() throws Exception {
-    Path example = Path.of("../../examples/Hello.java");
-    assertThat(Files.readString(Path.of("../../README.md"))).contains(Files.readString(example));
+    assertThat(runExample("Hello.java", "README.md"))
+        .contains("host-1 0.93", "host-2 0.12", "run number 1")
+        .doesNotContain("DEBUG");
+  }
+
+  @Test
+  void theTourOfTheClientRuns() throws Exception {
+    assertThat(runExample("Tour.java", "docs/java-client.md"))
+        .contains("claimed: true", "versions: 2", "last: host-2")
+        .endsWith("refused: INVALID, with the effect NONE\n");
+  }
+
+  /** Gives what it prints, once it is found whole in the page. */
+  private String runExample(String name, String page) throws IOException {
+    Path example = Path.of("../../examples", name);
+    assertThat(Files.readString(Path.of("../..", page))).contains(Files.readString(example));
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String address = LocalCluster.open(folder).layout().coordinators().getFirst().toString();
-    Process hello =
+    Process process =
         new ProcessBuilder(
                 java, "-cp", System.getProperty("java.class.path"), example.toString(), address)
             .redirectErrorStream(true)
             .start();
-    assertThat(new String(hello.getInputStream().readAllBytes(), UTF_8))
-        .contains("host-1 0.93", "host-2 0.12", "run number 1")
-        .doesNotContain("DEBUG");
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
   }
 
   @Test
