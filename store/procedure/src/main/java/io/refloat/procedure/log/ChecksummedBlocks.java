@@ -1,8 +1,6 @@
 package io.refloat.procedure.log;
 
 import io.refloat.environment.Environment;
-import io.refloat.storage.FileReader;
-import io.refloat.storage.FileWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.InputStream;
@@ -10,8 +8,10 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,12 +32,12 @@ final class ChecksummedBlocks {
   }
 
   static final class Output extends OutputStream {
-    private final FileWriter file;
+    private final Consumer<ByteBuffer> sink;
     private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
     private long offset;
 
-    Output(FileWriter file) {
-      this.file = file;
+    Output(Consumer<ByteBuffer> sink) {
+      this.sink = sink;
     }
 
     @Override
@@ -71,21 +71,35 @@ final class ChecksummedBlocks {
     private void writeBlock(boolean last) {
       block.putInt(checksum(block.duplicate().flip(), offset, last));
       offset += block.position();
-      file.write(block.flip());
+      sink.accept(block.flip());
       block.clear();
     }
   }
 
+  /** Gives the block at an offset. */
+  interface Source {
+    ByteBuffer read(long offset, int length);
+  }
+
   static final class Input extends InputStream {
-    private final FileReader file;
+    private final long size;
+    private final Source source;
     private final Environment environment;
     private final Deque<CompletableFuture<ByteBuffer>> ahead = new ArrayDeque<>();
     private ByteBuffer block = ByteBuffer.allocate(0);
     private long nextOffset;
 
-    Input(FileReader file, Environment environment) {
-      this.file = file;
+    Input(long size, Source source, Environment environment) {
+      this.size = size;
+      this.source = source;
       this.environment = environment;
+    }
+
+    static Input of(List<byte[]> blocks, Environment environment) {
+      return new Input(
+          blocks.stream().mapToLong(block -> block.length).sum(),
+          (offset, _) -> ByteBuffer.wrap(blocks.get((int) (offset / BLOCK_BYTES))),
+          environment);
     }
 
     @Override
@@ -107,7 +121,7 @@ final class ChecksummedBlocks {
       if (block.hasRemaining()) {
         return true;
       }
-      for (; ahead.size() < BLOCKS_AHEAD && nextOffset < file.length(); nextOffset += BLOCK_BYTES) {
+      for (; ahead.size() < BLOCKS_AHEAD && nextOffset < size; nextOffset += BLOCK_BYTES) {
         long offset = nextOffset;
         ahead.addLast(
             CompletableFuture.supplyAsync(
@@ -122,10 +136,10 @@ final class ChecksummedBlocks {
     }
 
     private ByteBuffer fetch(long offset) {
-      int length = (int) Math.min(BLOCK_BYTES, file.length() - offset);
-      ByteBuffer whole = file.read(offset, length).slice();
+      int length = (int) Math.min(BLOCK_BYTES, size - offset);
+      ByteBuffer whole = source.read(offset, length).slice();
       int payload = length - Integer.BYTES;
-      boolean last = offset + length == file.length();
+      boolean last = offset + length == size;
       if (payload < 0 || whole.getInt(payload) != checksum(whole.slice(0, payload), offset, last)) {
         throw new StorageException(
             Reason.CORRUPT, "the block at byte " + offset + " has a wrong checksum");

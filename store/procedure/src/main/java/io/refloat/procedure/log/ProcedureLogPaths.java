@@ -3,8 +3,11 @@ package io.refloat.procedure.log;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The names under one directory of shared storage, which is also the name of its counter. */
 public record ProcedureLogPaths(StoragePath directory) {
@@ -25,29 +28,49 @@ public record ProcedureLogPaths(StoragePath directory) {
 
   /** The generations that have a log, rising. */
   public List<Long> logs(SharedStorage storage) {
-    return numbers(storage, "/log/");
+    return numbers(names(storage, "/log/"), "");
   }
 
-  /** The indexes that have a snapshot, rising. */
+  /** The indexes whose snapshot is a file, rising. */
   public List<Long> snapshots(SharedStorage storage) {
-    return numbers(storage, "/snapshot/");
+    return numbers(names(storage, "/snapshot/"), "");
+  }
+
+  /** One form of the snapshot of so many entries. */
+  record Snapshot(long index, SnapshotForm form, StoragePath path) {}
+
+  Snapshot snapshot(long index, SnapshotForm form) {
+    return new Snapshot(index, form, new StoragePath(snapshot(index) + form.suffix));
+  }
+
+  /** The oldest first. */
+  List<Snapshot> snapshotsOfEveryForm(SharedStorage storage) {
+    List<String> names = names(storage, "/snapshot/");
+    return Stream.of(SnapshotForm.values())
+        .flatMap(form -> numbers(names, form.suffix).stream().map(index -> snapshot(index, form)))
+        .sorted(Comparator.comparingLong(Snapshot::index))
+        .toList();
   }
 
   private StoragePath numbered(String folder, long number) {
     return new StoragePath(directory + folder + String.format(Locale.ROOT, "%018d", number));
   }
 
-  private List<Long> numbers(SharedStorage storage, String folder) {
+  private static List<Long> numbers(List<String> names, String suffix) {
+    return names.stream()
+        .filter(name -> name.matches("\\d{18}" + Pattern.quote(suffix)))
+        .map(name -> Long.parseLong(name.substring(0, name.length() - suffix.length())))
+        .toList();
+  }
+
+  private List<String> names(SharedStorage storage, String folder) {
     String prefix = directory + folder;
-    var numbers = new ArrayList<Long>();
+    var names = new ArrayList<String>();
     List<StoragePath> page = storage.list(prefix, "", PAGE);
     while (true) {
-      page.stream()
-          .map(path -> path.name().substring(prefix.length()))
-          .filter(name -> name.matches("\\d{18}"))
-          .forEach(name -> numbers.add(Long.parseLong(name)));
+      page.forEach(path -> names.add(path.name().substring(prefix.length())));
       if (page.size() < PAGE) {
-        return numbers;
+        return names;
       }
       page = storage.list(prefix, page.getLast().name(), PAGE);
     }

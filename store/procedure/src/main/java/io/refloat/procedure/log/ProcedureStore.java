@@ -5,7 +5,6 @@ import io.refloat.procedure.Domain;
 import io.refloat.procedure.state.EngineSnapshotFormat;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Retention;
-import io.refloat.storage.FileWriter;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
@@ -14,6 +13,7 @@ import io.refloat.storage.StorageProbe;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -45,19 +45,35 @@ public record ProcedureStore<S, C, E>(
    * anyone may do this.
    */
   public long writeSnapshot(LogReplayer<S, C, E> replica) {
+    try {
+      return writeSnapshot(replica, SnapshotForm.FILE);
+    } catch (StorageException e) {
+      // What is left of full disks is kept for the procedure log itself.
+      if (e.reason() == Reason.ALREADY_EXISTS
+          || storage.space().isFull()
+          || !domain.maySnapshotToLog(replica.ledger().state())) {
+        throw e;
+      }
+      log.warn("Storage took no file for a snapshot, so it goes into a log: {}", e.getMessage());
+      return writeSnapshot(replica, SnapshotForm.LOG);
+    }
+  }
+
+  private long writeSnapshot(LogReplayer<S, C, E> replica, SnapshotForm form) {
     ProcedureLogPosition position = replica.position();
-    try (FileWriter file = storage.createFile(layout.snapshot(position.index()))) {
-      var blocks = new ChecksummedBlocks.Output(file);
-      var header = new DataOutputStream(blocks);
-      header.writeInt(SNAPSHOT_VERSION);
-      header.writeLong(position.generation());
-      header.writeLong(position.entry());
-      header.writeLong(position.index());
-      header.writeUTF(position.writer());
-      EngineSnapshotFormat.write(replica.ledger(), blocks);
-      long bytes = blocks.finish();
-      file.commit();
-      return bytes;
+    try {
+      return form.write(
+          storage,
+          layout.snapshot(position.index(), form).path(),
+          blocks -> {
+            var header = new DataOutputStream(blocks);
+            header.writeInt(SNAPSHOT_VERSION);
+            header.writeLong(position.generation());
+            header.writeLong(position.entry());
+            header.writeLong(position.index());
+            header.writeUTF(position.writer());
+            EngineSnapshotFormat.write(replica.ledger(), blocks);
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -71,9 +87,9 @@ public record ProcedureStore<S, C, E>(
     if (kept.generation() == ownGeneration) {
       ownLog.trim(kept.entry());
     }
-    layout.snapshots(storage).stream()
-        .filter(index -> index < kept.index())
-        .forEach(index -> storage.delete(layout.snapshot(index)));
+    layout.snapshotsOfEveryForm(storage).stream()
+        .filter(it -> it.index() < kept.index())
+        .forEach(it -> storage.delete(it.path()));
     layout.logs(storage).stream()
         .filter(generation -> generation < kept.generation())
         .forEach(generation -> storage.delete(layout.log(generation)));
@@ -85,27 +101,28 @@ public record ProcedureStore<S, C, E>(
 
   /** The newest snapshot past {@code position} that is not damaged. */
   Optional<EngineSnapshot<S, C, E>> newestAfter(ProcedureLogPosition position) {
-    var indexes = new ArrayDeque<>(layout.snapshots(storage));
-    while (!indexes.isEmpty() && indexes.getLast() > position.index()) {
-      long index = indexes.removeLast();
+    var listed = new ArrayDeque<>(layout.snapshotsOfEveryForm(storage));
+    while (!listed.isEmpty() && listed.getLast().index() > position.index()) {
+      ProcedureLogPaths.Snapshot newest = listed.removeLast();
       try {
-        return Optional.of(readSnapshot(index));
+        return Optional.of(readSnapshot(newest));
       } catch (IOException | RuntimeException e) {
         if (e instanceof StorageException trouble && trouble.reason() == Reason.NOT_FOUND) {
           // Dropped since we listed it, so there are newer ones.
-          indexes = new ArrayDeque<>(layout.snapshots(storage));
+          listed = new ArrayDeque<>(layout.snapshotsOfEveryForm(storage));
         } else if (e instanceof StorageException trouble && trouble.reason() != Reason.CORRUPT) {
           throw trouble;
         } else {
-          log.warn("Passing over the damaged snapshot {}", layout.snapshot(index), e);
+          log.warn("Passing over the damaged snapshot {}", newest.path(), e);
         }
       }
     }
     return Optional.empty();
   }
 
-  private EngineSnapshot<S, C, E> readSnapshot(long index) throws IOException {
-    var blocks = new ChecksummedBlocks.Input(storage.openFile(layout.snapshot(index)), environment);
+  private EngineSnapshot<S, C, E> readSnapshot(ProcedureLogPaths.Snapshot stored)
+      throws IOException {
+    InputStream blocks = stored.form().read(storage, stored.path(), environment);
     var header = new DataInputStream(blocks);
     int version = header.readInt();
     if (version != SNAPSHOT_VERSION) {
@@ -114,7 +131,7 @@ public record ProcedureStore<S, C, E>(
     var position =
         new ProcedureLogPosition(
             header.readLong(), header.readLong(), header.readLong(), header.readUTF());
-    if (position.index() != index) {
+    if (position.index() != stored.index()) {
       throw new IOException("it is the snapshot of index " + position.index());
     }
     return new EngineSnapshot<>(position, EngineSnapshotFormat.read(domain, retention, blocks));

@@ -1,6 +1,7 @@
 package io.refloat.procedure.runner;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
@@ -38,6 +39,7 @@ final class LeaderLoop<S, C, E> {
   private final StorageProbe probe;
   private final GroupCommit<E> commits;
   private final Leader<S, C, E> leader;
+  private final Metrics.Timer turns;
 
   /** The ledger's clock less the environment's. */
   private final long clockOffset;
@@ -54,6 +56,12 @@ final class LeaderLoop<S, C, E> {
     this.leader = leaders.apply(inbox);
     this.probe = context.archive().probe(environment);
     this.commits = new GroupCommit<>(context, claim, signal, this::isCutOff);
+    this.turns =
+        environment
+            .metrics()
+            .timer(
+                "refloat_procedure_turn_seconds",
+                "One turn of the coordinator's core, for which a recovery would wait.");
     this.clockOffset = claim.ledger().clock() - environment.nanos();
   }
 
@@ -98,9 +106,11 @@ final class LeaderLoop<S, C, E> {
       log.info("Active as generation {}", claim.generation());
       onActive.accept(inbox);
       while (inbox.resignation().isEmpty()) {
+        long began = environment.nanos();
         release(snapshotter);
         core.setTime(clock(), environment.wallMicros());
         boolean workLeft = work(core);
+        turns.record(environment.since(began));
         if (commits.hasRoom() && (core.hasOutput() || !untilHeartbeat().isPositive())) {
           commits.append(core.takeBatch());
         } else if (!workLeft) {

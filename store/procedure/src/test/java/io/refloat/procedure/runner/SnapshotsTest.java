@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.lab.Script;
@@ -102,7 +101,6 @@ class SnapshotsTest {
 
   /** A replay takes time for each record, so only a bound on them could keep it within 30 s. */
   @Test
-  @KnownBug(id = "K19", failsWith = "to be less than: 5000L")
   void whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail() {
     Simulation.run(
         1,
