@@ -21,7 +21,12 @@ public final class FleetDrill implements Drill {
 
   /** The heap that it has to fit in, and otherwise what it gets on a machine of 8 cores. */
   private static final List<String> COORDINATOR_JVM =
-      List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-Dio.netty.eventLoopThreads=8");
+      List.of(
+          "-Xms4g",
+          "-Xmx4g",
+          "-XX:+AlwaysPreTouch",
+          "-Dio.netty.eventLoopThreads=8",
+          "-XX:TieredStopAtLevel=4");
 
   private final FleetPlan plan;
 
@@ -32,6 +37,8 @@ public final class FleetDrill implements Drill {
    * @param fenceS from detection until the last log had been fenced
    * @param reassignS from detection until the last orphan's new server had been told to open it
    * @param followersKnowS from detection until every follower knew that all of them were open
+   * @param followersKnowHeirsS from detection until every follower knew an heir for each
+   * @param followersKnowFromFaultS the same from the fault
    * @param balancedS from the rack's return until each server had 90% of its share of shards
    * @param leastShareAfterRestart the emptiest server's, as placed when all had started afresh
    * @param operationsPerS the splits, merges and moves that completed, each with its flushes
@@ -51,6 +58,8 @@ public final class FleetDrill implements Drill {
       double fenceS,
       double reassignS,
       double followersKnowS,
+      double followersKnowHeirsS,
+      double followersKnowFromFaultS,
       double balancedS,
       double leastShareAfterRestart,
       long operationsPerS,
@@ -97,8 +106,8 @@ public final class FleetDrill implements Drill {
             .withJvmOptions(
                 node -> node.role() == Role.COORDINATOR, options.toArray(String[]::new));
     LocalCluster cluster = run.startCluster(CLUSTER, tuning);
-    try (var voyage = new Voyage(run, plan, cluster)) {
-      return voyage.run(options);
+    try (var fleet = new FleetRun(run, plan, cluster)) {
+      return fleet.run(options);
     }
   }
 }

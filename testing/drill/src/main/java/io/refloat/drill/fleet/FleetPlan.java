@@ -1,8 +1,12 @@
 package io.refloat.drill.fleet;
 
+import io.refloat.drill.stage.Shape;
+import io.refloat.drill.standin.Churn;
 import io.refloat.drill.standin.StandIns;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * The size of a {@link FleetDrill}.
@@ -13,6 +17,7 @@ import java.util.List;
  *     before
  * @param queued operations that wait for a lock during the rest and the loss of the rack
  * @param viewers who have the console open for that time
+ * @param onlyRackLoss whether it ends once the rack has been lost
  * @param jvmOptions for the coordinators, after the drill's own
  */
 public record FleetPlan(
@@ -23,7 +28,10 @@ public record FleetPlan(
     int snapshots,
     int queued,
     int viewers,
+    boolean onlyRackLoss,
     List<String> jvmOptions) {
+  private static final int SHARDS_PER_OTHER_TABLE = 2_500;
+
   public FleetPlan {
     if (servers < StandIns.RACKS) {
       throw new IllegalArgumentException(
@@ -36,5 +44,16 @@ public record FleetPlan(
     if (followers < 1) {
       throw new IllegalArgumentException("a fleet needs at least 1 follower, not " + followers);
     }
+  }
+
+  /** The shards of each table. The busy one is about Tidewell's, and comes first. */
+  SequencedMap<String, Integer> tables() {
+    int others = Math.max(shards - Shape.FULL.shards(), 0) / SHARDS_PER_OTHER_TABLE;
+    var tables = new LinkedHashMap<String, Integer>();
+    tables.put(Churn.TABLE, shards - others * SHARDS_PER_OTHER_TABLE);
+    for (int i = 1; i <= others; i++) {
+      tables.put("table-" + i, SHARDS_PER_OTHER_TABLE);
+    }
+    return tables;
   }
 }

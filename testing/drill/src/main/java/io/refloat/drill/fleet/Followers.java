@@ -1,5 +1,7 @@
 package io.refloat.drill.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
@@ -16,19 +18,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Many clients that follow one table's map, each on its own connection and with the calls that a
- * real one makes. A thousand real maps would not fit in memory, so each only lists the pages that
- * it was sent. Equal pages are kept once, and equal lists are turned into a map once, when asked.
+ * Many clients that follow the first table's map and one other's, each on its own connection and
+ * with the calls that a real one makes. A thousand real maps would not fit in memory, so each only
+ * lists the pages that it was sent. Equal pages are kept once, and equal lists are turned into a
+ * map once, when asked.
  */
 final class Followers implements AutoCloseable {
   private static final Duration WAIT = Duration.ofSeconds(3);
@@ -37,18 +42,17 @@ final class Followers implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(2);
 
   private final Environment environment = Environment.system();
-  private final String table;
-  private final List<Follower> followers;
-  private final Follower witness;
+  private final List<GrpcNetwork> networks = new ArrayList<>();
+  private final List<String> tables;
+  private final List<Follower> followers = new ArrayList<>();
+  private final ActiveCoordinator witness;
   private final Map<Content, ByteString> distinctPages = new ConcurrentHashMap<>();
-  private final LongAdder replies = new LongAdder();
-  private final LongAdder bytes = new LongAdder();
   private final LongAdder stepsBack = new LongAdder();
   private final AtomicLong lastNewsMicros = new AtomicLong();
   private volatile boolean closed;
 
-  /** One version of the map. Equal maps have equal digests. */
-  record Edition(long version, long digest) {}
+  /** When by the wall clock a version was heard of, and how many pages add up to it. */
+  private record Heard(long version, long micros, int pages) {}
 
   /** Hashes quicker than a {@link ByteString}, and keeps the checksum beside the bytes. */
   private record Content(int checksum, ByteBuffer bytes) {
@@ -64,43 +68,86 @@ final class Followers implements AutoCloseable {
   }
 
   /** Nobody calls until {@link #start}. */
-  Followers(int count, List<Address> coordinators, String table) {
-    this.table = table;
-    followers = Stream.generate(() -> new Follower(coordinators)).limit(count).toList();
-    witness = new Follower(coordinators);
+  Followers(int count, List<Address> coordinators, List<String> tables) {
+    this.tables = tables;
+    witness = connect(coordinators);
+    for (int i = 0; i < count; i++) {
+      ActiveCoordinator coordinator = connect(coordinators);
+      followers.add(new Follower(coordinator, tables.getFirst()));
+      if (tables.size() > 1) {
+        followers.add(new Follower(coordinator, tables.get(1 + i % (tables.size() - 1))));
+      }
+    }
   }
 
-  void start() {
+  private ActiveCoordinator connect(List<Address> coordinators) {
+    networks.add(new GrpcNetwork());
+    return new ActiveCoordinator(coordinators, networks.getLast(), environment);
+  }
+
+  /** Returns once each has a map. */
+  void start(Duration limit) throws InterruptedException, TimeoutException {
     followers.forEach(Follower::ask);
+    await(follower -> follower.version > 0, limit);
   }
 
-  /** The map as the coordinator has it now, fetched whole. */
-  Edition latest() {
-    var whole = WatchMapRequest.newBuilder().setTable(table).build();
-    MapUpdate map = MapUpdate.fetch(whole, witness::call).join();
-    return new Edition(map.version(), MapDigest.of(map.pages()));
+  /**
+   * Waits until every follower has the map that the coordinator now has. Returns those, by table.
+   */
+  Map<String, MapUpdate> catchUp(Duration limit) throws InterruptedException, TimeoutException {
+    var latest = new HashMap<String, MapUpdate>();
+    for (String table : tables) {
+      var whole = WatchMapRequest.newBuilder().setTable(table).build();
+      latest.put(table, MapUpdate.fetch(whole, page -> call(witness, page)).join());
+    }
+    await(it -> it.version >= requireNonNull(latest.get(it.table)).version(), limit);
+    return latest;
   }
 
-  /** Waits until every follower knows at least that version. */
-  void awaitVersion(long version, Duration limit) throws InterruptedException, TimeoutException {
+  private void await(Predicate<Follower> isReady, Duration limit)
+      throws InterruptedException, TimeoutException {
     long start = environment.nanos();
     for (Follower follower : followers) {
-      while (follower.version < version) {
+      while (!isReady.test(follower)) {
         if (environment.since(start).compareTo(limit) > 0) {
           throw new TimeoutException(
-              "after %d s a follower knows version %d of the map, not %d"
-                  .formatted(limit.toSeconds(), follower.version, version));
+              "after %d s a follower still has version %d of the map of %s"
+                  .formatted(limit.toSeconds(), follower.version, follower.table));
         }
         environment.sleep(LOOK_EVERY);
       }
     }
   }
 
-  /** For each follower, the digest of the map that all it was sent adds up to. */
-  List<Long> digests() {
-    List<List<ByteString>> heard = followers.stream().map(Follower::pages).toList();
+  /** Those whose pages add up to another map, and each time that one was sent an older map. */
+  long countMisled(Map<String, MapUpdate> latest) {
     var digests = new HashMap<List<ByteString>, Long>();
-    return heard.stream().map(pages -> digests.computeIfAbsent(pages, MapDigest::of)).toList();
+    ToLongFunction<List<ByteString>> digest = it -> digests.computeIfAbsent(it, MapDigest::of);
+    return stepsBack.sum()
+        + followers.stream()
+            .filter(
+                it ->
+                    digest.applyAsLong(it.pages())
+                        != digest.applyAsLong(requireNonNull(latest.get(it.table)).pages()))
+            .count();
+  }
+
+  /** When, by the wall clock, the last of them first had a map with no orphans of those servers. */
+  long whenAllKnewHeirsOf(Set<Long> lost) {
+    var hasOrphans = new HashMap<Map.Entry<String, Long>, Boolean>();
+    long last = 0;
+    for (Follower follower : followers) {
+      Predicate<Heard> isTooOld =
+          it ->
+              hasOrphans.computeIfAbsent(
+                  Map.entry(follower.table, it.version()),
+                  _ -> MapDigest.hasOrphans(follower.pages().subList(0, it.pages()), lost));
+      last =
+          Math.max(
+              last,
+              follower.heard().stream().dropWhile(isTooOld).findFirst().orElseThrow().micros());
+    }
+    return last;
   }
 
   /** When, by the wall clock, any of them last heard of a change. */
@@ -108,29 +155,18 @@ final class Followers implements AutoCloseable {
     return lastNewsMicros.get();
   }
 
-  long replies() {
-    return replies.sum();
-  }
-
-  long bytesReceived() {
-    return bytes.sum();
-  }
-
-  /** How often a follower was sent an older map than it knew, which must never happen. */
-  long stepsBack() {
-    return stepsBack.sum();
-  }
-
   @Override
   public void close() {
     closed = true;
-    followers.forEach(follower -> follower.network.close());
-    witness.network.close();
+    networks.forEach(GrpcNetwork::close);
   }
 
-  private WatchMapReply countAndShare(WatchMapReply reply) {
-    replies.increment();
-    bytes.add(reply.getSerializedSize());
+  private static CompletableFuture<WatchMapReply> call(
+      ActiveCoordinator coordinator, WatchMapRequest request) {
+    return coordinator.call(AdminGrpc.getWatchMapMethod(), request, TIMEOUT);
+  }
+
+  private WatchMapReply share(WatchMapReply reply) {
     List<ByteString> shared = reply.getPagesList().stream().map(this::shared).toList();
     return reply.toBuilder().clearPages().addAllPages(shared).build();
   }
@@ -143,18 +179,16 @@ final class Followers implements AutoCloseable {
   }
 
   private final class Follower {
-    final GrpcNetwork network = new GrpcNetwork();
+    final String table;
     volatile long version;
     private final ActiveCoordinator coordinator;
     private final List<ByteString> pages = new ArrayList<>();
+    private final List<Heard> heard = new ArrayList<>();
     private volatile long tableId;
 
-    Follower(List<Address> coordinators) {
-      coordinator = new ActiveCoordinator(coordinators, network, environment);
-    }
-
-    CompletableFuture<WatchMapReply> call(WatchMapRequest request) {
-      return coordinator.call(AdminGrpc.getWatchMapMethod(), request, TIMEOUT);
+    Follower(ActiveCoordinator coordinator, String table) {
+      this.coordinator = coordinator;
+      this.table = table;
     }
 
     void ask() {
@@ -168,7 +202,7 @@ final class Followers implements AutoCloseable {
               .setKnownVersion(version)
               .setWaitMillis((int) WAIT.toMillis())
               .build();
-      MapUpdate.fetch(request, page -> call(page).thenApply(Followers.this::countAndShare))
+      MapUpdate.fetch(request, page -> call(coordinator, page).thenApply(Followers.this::share))
           .whenComplete(
               (news, _) -> {
                 if (news == null) {
@@ -184,6 +218,10 @@ final class Followers implements AutoCloseable {
       return List.copyOf(pages);
     }
 
+    synchronized List<Heard> heard() {
+      return List.copyOf(heard);
+    }
+
     private synchronized void take(MapUpdate news) {
       if (news.version() < version) {
         stepsBack.increment();
@@ -192,9 +230,12 @@ final class Followers implements AutoCloseable {
       }
       if (news.whole()) {
         pages.clear();
+        heard.clear();
         tableId = news.schema().getId();
       }
-      pages.addAll(news.pages());
+      if (pages.addAll(news.pages())) {
+        heard.add(new Heard(news.version(), environment.wallMicros(), pages.size()));
+      }
       version = news.version();
     }
   }

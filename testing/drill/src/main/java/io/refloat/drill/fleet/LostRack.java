@@ -5,6 +5,7 @@ import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Holdings;
 import io.refloat.drill.standin.StandIn;
 import io.refloat.drill.standin.StandIns;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.storage.LogWriter;
@@ -26,12 +27,14 @@ final class LostRack implements AutoCloseable {
   private final List<StandIn> rack;
   private final int orphans;
   private final List<LogWriter> logs = new ArrayList<>();
+  private long faultMicros;
 
   /** Gives each of them a real log, short and open, so that there is something to fence. */
   LostRack(StandIns servers, Admin admin, SharedStorage storage) {
     this.servers = servers;
     this.admin = admin;
-    String name = servers.all().getLast().rack();
+    // This one has no file node, whose answers would keep it from being found lost as a whole.
+    String name = servers.all().get(StandIns.RACKS - 1).rack();
     rack = servers.all().stream().filter(server -> server.rack().equals(name)).toList();
     orphans = rack.stream().mapToInt(server -> server.holdings().shardCount()).sum();
     for (StandIn server : rack) {
@@ -47,6 +50,7 @@ final class LostRack implements AutoCloseable {
 
   /** Returns when every orphan is open elsewhere, and asks the coordinator nothing before then. */
   void lose() throws InterruptedException {
+    faultMicros = Environment.system().wallMicros();
     rack.forEach(StandIn::fallSilent);
     Stage.await("every orphan has an heir", () -> inherited() >= orphans);
     Stage.await("every orphan is open", () -> admin.status().getOfflineShards() == 0);
@@ -69,6 +73,14 @@ final class LostRack implements AutoCloseable {
   Duration sinceDetection(long wallMicros) {
     long detected = recoveries().mapToLong(Recovery::getDetectedMicros).min().orElseThrow();
     return Duration.of(wallMicros - detected, ChronoUnit.MICROS);
+  }
+
+  Duration sinceFault(long wallMicros) {
+    return Duration.of(wallMicros - faultMicros, ChronoUnit.MICROS);
+  }
+
+  List<Long> incarnations() {
+    return rack.stream().map(server -> server.holdings().incarnation()).toList();
   }
 
   /** They join again, with nothing. */

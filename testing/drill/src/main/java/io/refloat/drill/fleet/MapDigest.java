@@ -9,35 +9,53 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
 /** Sums up the map that a client has after applying some pages in order. */
 final class MapDigest {
-  private MapDigest() {}
+  private record Placed(ShardLocation shard, ServerLocation server) {}
+
+  private final NavigableMap<ByteString, Placed> byStart =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  private MapDigest(List<ByteString> pages) {
+    pages.forEach(page -> apply(MapPages.unpack(page)));
+  }
 
   /** Covers each shard's id, range, state, epoch and server, and that server's address. */
   static long of(List<ByteString> pages) {
-    NavigableMap<ByteString, Long> byStart =
-        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-    pages.forEach(page -> apply(MapPages.unpack(page), byStart));
-    return byStart.values().stream().reduce(0L, (digest, shard) -> digest * 1_000_003 + shard);
+    long digest = 0;
+    for (Placed placed : new MapDigest(pages).byStart.values()) {
+      var checksum = new CRC32C();
+      checksum.update(placed.shard().toByteArray());
+      checksum.update(placed.server().toByteArray());
+      digest = digest * 1_000_003 + checksum.getValue();
+    }
+    return digest;
   }
 
-  private static void apply(MapPage page, NavigableMap<ByteString, Long> byStart) {
+  /** Whether some shard has no server, or one of those. */
+  static boolean hasOrphans(List<ByteString> pages, Set<Long> lost) {
+    return new MapDigest(pages)
+        .byStart.values().stream()
+            .map(it -> it.shard().getIncarnation())
+            .anyMatch(owner -> owner == 0 || lost.contains(owner));
+  }
+
+  private void apply(MapPage page) {
     Map<Long, ServerLocation> servers = new HashMap<>();
     page.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
     for (ShardLocation shard : page.getShardsList()) {
       ByteString start = shard.getRange().getStart();
       ByteString end = shard.getRange().getEnd();
       (end.isEmpty() ? byStart.tailMap(start) : byStart.subMap(start, end)).clear();
-      var checksum = new CRC32C();
-      checksum.update(shard.toByteArray());
-      checksum.update(
-          servers
-              .getOrDefault(shard.getIncarnation(), ServerLocation.getDefaultInstance())
-              .toByteArray());
-      byStart.put(start, checksum.getValue());
+      byStart.put(
+          start,
+          new Placed(
+              shard,
+              servers.getOrDefault(shard.getIncarnation(), ServerLocation.getDefaultInstance())));
     }
   }
 }

@@ -53,9 +53,9 @@ public final class RestartDrill implements Drill {
             CLUSTER,
             Tuning.DEFAULTS.withArguments(
                 node -> node.role() == Role.COORDINATOR, "--no-snapshots"));
-    try (var estate = new Estate(run, plan, cluster.layout().coordinators())) {
-      Figures figures = new Trial(run, plan, cluster, estate).run();
-      return new Findings(estate.churn.acknowledged(), figures);
+    try (var workload = new RestartWorkload(run, plan, cluster.layout().coordinators())) {
+      Figures figures = new Trial(run, plan, cluster, workload).run();
+      return new Findings(workload.churn.acknowledged(), figures);
     }
   }
 }

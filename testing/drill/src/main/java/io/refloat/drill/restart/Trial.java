@@ -41,18 +41,18 @@ final class Trial {
   private final DrillRun run;
   private final RestartPlan plan;
   private final LocalCluster cluster;
-  private final Estate estate;
+  private final RestartWorkload workload;
   private final Node first;
   private final Node second;
 
   /** Until an operation completed: the time, what its coordinator used, and what that had read. */
   private record Comeback(Duration time, Duration cpu, long entriesRead) {}
 
-  Trial(DrillRun run, RestartPlan plan, LocalCluster cluster, Estate estate) {
+  Trial(DrillRun run, RestartPlan plan, LocalCluster cluster, RestartWorkload workload) {
     this.run = run;
     this.plan = plan;
     this.cluster = cluster;
-    this.estate = estate;
+    this.workload = workload;
     first = cluster.layout().withRole(Role.COORDINATOR).get(0);
     second = cluster.layout().withRole(Role.COORDINATOR).get(1);
   }
@@ -69,7 +69,7 @@ final class Trial {
     Comeback restart = restart("from a snapshot");
     Comeback takeover = takeOver();
     run.step("cancelling the hold, and running what was queued");
-    estate.windUp();
+    workload.windUp();
     return new RestartDrill.Figures(
         plan.servers(),
         plan.shards(),
@@ -88,40 +88,40 @@ final class Trial {
   /** Returns the number of entries, and leaves {@code first} active with its log open. */
   private long writeLog() throws Exception {
     run.step("creating %,d shards on %d stand-in servers".formatted(plan.shards(), plan.servers()));
-    estate.found();
+    workload.found();
     long written = ask(first).getRecordsWritten() + ask(second).getRecordsWritten();
     cluster.kill(List.of(first, second));
     run.step("writing %,d entries".formatted(plan.entries()));
-    try (var scribe = new Scribe(cluster, first, estate.network)) {
-      churnThrough(scribe);
-      scribe.finish(run.violations());
-      written += scribe.entriesWritten();
+    try (var embedded = new EmbeddedCoordinator(cluster, first, workload.network)) {
+      churnThrough(embedded);
+      embedded.finish(run.violations());
+      written += embedded.entriesWritten();
     }
-    // The scribe hands over in good order, but a timed restart is to follow a crash.
+    // The embedded hands over in good order, but a timed restart is to follow a crash.
     run.step("starting a coordinator, to be killed");
     cluster.start(List.of(first));
-    estate.churn.probe();
+    workload.churn.probe();
     return written + ask(first).getRecordsWritten();
   }
 
   /** The queued operations are spread through the log. */
-  private void churnThrough(Scribe scribe) throws Exception {
+  private void churnThrough(EmbeddedCoordinator embedded) throws Exception {
     try (var thread = Executors.newSingleThreadExecutor()) {
       Future<?> churning =
           thread.submit(
               () -> {
-                estate.churn.runUntil(WRITERS, () -> scribe.entriesWritten() >= plan.entries());
+                workload.churn.runUntil(WRITERS, () -> embedded.entriesWritten() >= plan.entries());
                 return null;
               });
       while (!churning.isDone()) {
-        long done = Math.min(scribe.entriesWritten(), plan.entries());
+        long done = Math.min(embedded.entriesWritten(), plan.entries());
         run.progress("writing %,d entries: %,d so far".formatted(plan.entries(), done));
-        estate.held.growTo((int) (plan.live() * done / plan.entries()));
+        workload.held.growTo((int) (plan.live() * done / plan.entries()));
         Thread.sleep(QUEUE_EVERY);
       }
       churning.get();
     }
-    estate.held.growTo(plan.live());
+    workload.held.growTo(plan.live());
   }
 
   private void writePastASnapshot() throws Exception {
@@ -132,7 +132,7 @@ final class Trial {
     }
     long tail = Math.min(LONGEST_TAIL, plan.entries());
     run.step("writing %,d entries after it".formatted(tail));
-    estate.churn.runUntil(TAIL_WRITERS, () -> ask(first).getRecordsWritten() >= tail);
+    workload.churn.runUntil(TAIL_WRITERS, () -> ask(first).getRecordsWritten() >= tail);
   }
 
   private Comeback restart(String how) throws IOException, InterruptedException {
@@ -162,14 +162,14 @@ final class Trial {
   /** The channel may go on refusing for a moment after the process has begun to listen. */
   private boolean standbyHasCaughtUp() {
     LocateReply standby =
-        CoordinatorView.ask(estate.network, List.of(second.address()), ASK_TIMEOUT)
+        CoordinatorView.ask(workload.network, List.of(second.address()), ASK_TIMEOUT)
             .answers()
             .get(second.address());
     return standby != null && standby.getGeneration() >= ask(first).getGeneration();
   }
 
   private Comeback comeback(String what, Node node, long startNanos, Duration cpuBefore) {
-    estate.churn.probe();
+    workload.churn.probe();
     Duration time = Environment.system().since(startNanos);
     var comeback = new Comeback(time, cpuOf(node).minus(cpuBefore), ask(node).getRecordsRead());
     run.step("%s took %.1f s; checking the state".formatted(what, seconds(time)));
@@ -179,7 +179,7 @@ final class Trial {
               "%s took %.1f s, and the limit is %d s"
                   .formatted(what, seconds(time), LONGEST_RESTART.toSeconds()));
     }
-    estate.check("after " + what);
+    workload.check("after " + what);
     return comeback;
   }
 
@@ -188,7 +188,7 @@ final class Trial {
   }
 
   private LocateReply ask(Node node) {
-    return estate
+    return workload
         .network
         .call(
             node.address(),

@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.AttendReply;
@@ -17,12 +18,19 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.probes.ProbePort;
+import io.refloat.protocol.silence.SilenceGrpc;
+import io.refloat.protocol.silence.SilenceReportReply;
 import io.refloat.server.ServerSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -44,6 +52,7 @@ public final class StandIn implements AutoCloseable {
   private final AtomicInteger evictions = new AtomicInteger();
   private volatile Holdings holdings = new Holdings(0);
   private volatile boolean silent;
+  private volatile Optional<ProbePort> echoes;
 
   /** How much a stand-in has to say for itself. */
   public enum Manner {
@@ -65,8 +74,13 @@ public final class StandIn implements AutoCloseable {
     var routes =
         new Routes()
             .add(HostingGrpc.getCommandMethod(), ask -> silent ? never() : obey(ask))
-            .add(HostingGrpc.getAttendMethod(), ask -> silent ? never() : attend(ask));
+            .add(HostingGrpc.getAttendMethod(), ask -> silent ? never() : attend(ask))
+            .add(HostingGrpc.getPrepareMethod(), _ -> answer(PrepareReply.getDefaultInstance()))
+            .add(
+                SilenceGrpc.getReportMethod(),
+                _ -> answer(SilenceReportReply.getDefaultInstance()));
     listener = network.listen(new Address("127.0.0.1", 0), routes);
+    echoes = network instanceof GrpcNetwork own ? own.probePort() : Optional.empty();
   }
 
   public String name() {
@@ -90,6 +104,9 @@ public final class StandIn implements AutoCloseable {
   /** Begins a new incarnation with nothing, as a process does that has just started. */
   public CompletableFuture<Void> join() {
     holdings = new Holdings(0);
+    if (silent) {
+      echoes = echoes.map(_ -> echoAgain());
+    }
     silent = false;
     var request =
         JoinRequest.newBuilder()
@@ -111,6 +128,15 @@ public final class StandIn implements AutoCloseable {
   /** Sends nothing and answers nothing until it joins again, though its connections stay open. */
   public void fallSilent() {
     silent = true;
+    echoes.ifPresent(ProbePort::close);
+  }
+
+  private ProbePort echoAgain() {
+    try {
+      return ProbePort.open(listener.address(), environment);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Reports new files for up to {@code most} shards in one call, and counts those recorded. */
@@ -121,7 +147,7 @@ public final class StandIn implements AutoCloseable {
 
   @Override
   public void close() {
-    silent = true;
+    fallSilent();
     listener.close();
   }
 
@@ -200,6 +226,10 @@ public final class StandIn implements AutoCloseable {
 
   private <Q, R> CompletableFuture<R> ask(MethodDescriptor<Q, R> method, Q request) {
     return coordinator.call(method, request, PATIENCE);
+  }
+
+  private <R> CompletableFuture<R> answer(R reply) {
+    return silent ? never() : CompletableFuture.completedFuture(reply);
   }
 
   private static <R> CompletableFuture<R> never() {

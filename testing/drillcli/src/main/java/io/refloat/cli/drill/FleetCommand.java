@@ -25,13 +25,18 @@ final class FleetCommand extends DrillSubcommand {
       description = "In 15 racks. Default: ${DEFAULT-VALUE}.")
   private int servers = Shape.FULL.servers();
 
-  @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "Those beyond the default make further tables, of 2500 each. Default: ${DEFAULT-VALUE}.")
   private int shards = Shape.FULL.shards();
 
   @Option(
       names = "--followers",
       paramLabel = "N",
-      description = "The clients that follow the shard map. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The clients. Each follows the largest table's map, and one other. Default: ${DEFAULT-VALUE}.")
   private int followers = 1_000;
 
   @Option(
@@ -58,6 +63,9 @@ final class FleetCommand extends DrillSubcommand {
       description = "People who have the console open meanwhile. Not with --tls. Default: none.")
   private int viewers;
 
+  @Option(names = "--only-rack-loss", description = "End once the rack has been lost.")
+  private boolean onlyRackLoss;
+
   @Option(
       names = "--jvm-option",
       paramLabel = "OPTION",
@@ -67,6 +75,15 @@ final class FleetCommand extends DrillSubcommand {
   @Override
   protected Drill drill() {
     return new FleetDrill(
-        new FleetPlan(servers, shards, followers, operate, snapshots, queued, viewers, jvmOptions));
+        new FleetPlan(
+            servers,
+            shards,
+            followers,
+            operate,
+            snapshots,
+            queued,
+            viewers,
+            onlyRackLoss,
+            jvmOptions));
   }
 }

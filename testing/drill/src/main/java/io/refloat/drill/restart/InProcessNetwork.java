@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * The real network, except that a call to a port of this same object goes straight to its handler.
  */
-final class Shortcut implements Network {
+final class InProcessNetwork implements Network {
   private final Network real = new GrpcNetwork();
   private final Map<Address, Map<String, Routes.Route<?, ?>>> served = new ConcurrentHashMap<>();
 

@@ -15,11 +15,11 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** All that a coordinator must remember: the stand-ins, a busy table and a held one. */
-final class Estate implements AutoCloseable {
+final class RestartWorkload implements AutoCloseable {
   /** So that about half of the entries come from operations, and half from reports of files. */
   private static final int REPORTS_PER_ROUND = 16;
 
-  final Shortcut network = new Shortcut();
+  final InProcessNetwork network = new InProcessNetwork();
   final Churn churn;
   final HeldTable held;
 
@@ -28,7 +28,7 @@ final class Estate implements AutoCloseable {
   private final RefloatClient client;
   private final StandIns servers;
 
-  Estate(DrillRun run, RestartPlan plan, List<Address> coordinators) {
+  RestartWorkload(DrillRun run, RestartPlan plan, List<Address> coordinators) {
     this.plan = plan;
     violations = run.violations();
     client =

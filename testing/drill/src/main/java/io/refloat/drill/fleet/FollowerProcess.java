@@ -2,6 +2,7 @@ package io.refloat.drill.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import io.refloat.localcluster.Jvm;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.Address;
@@ -11,7 +12,9 @@ import java.io.InputStreamReader;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.slf4j.helpers.NOP_FallbackServiceProvider;
@@ -21,7 +24,7 @@ import org.slf4j.helpers.NOP_FallbackServiceProvider;
  * heartbeats, and the coordinator would get the blame. It answers each line of its input with one
  * number, and ends when its input does.
  */
-public final class Audience implements AutoCloseable {
+public final class FollowerProcess implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Path log;
@@ -33,15 +36,21 @@ public final class Audience implements AutoCloseable {
     READY,
     START,
     CATCH_UP,
+    HEIRS_KNOWN,
     COUNT_MISLED
   }
 
   /** Returns when they are ready to {@link #start}. */
-  Audience(LocalCluster cluster, int followers, String table) throws IOException {
+  FollowerProcess(LocalCluster cluster, int followers, Collection<String> tables)
+      throws IOException {
     List<String> command = Jvm.command(cluster.folder().resolve("followers.options"));
     // Nothing but answers may come on its standard output.
     command.add("-Dslf4j.provider=" + NOP_FallbackServiceProvider.class.getName());
-    command.addAll(List.of(Audience.class.getName(), Integer.toString(followers), table));
+    command.addAll(
+        List.of(
+            FollowerProcess.class.getName(),
+            Integer.toString(followers),
+            String.join(",", tables)));
     cluster.layout().coordinators().forEach(address -> command.add(address.toString()));
     log = cluster.logs().resolve("followers.log");
     process = new ProcessBuilder(command).redirectError(log.toFile()).start();
@@ -50,7 +59,7 @@ public final class Audience implements AutoCloseable {
     ask(Question.READY);
   }
 
-  /** All ask for the map at one instant. */
+  /** All ask for the map at one instant. Returns once each has it. */
   void start() throws IOException {
     ask(Question.START);
   }
@@ -58,6 +67,11 @@ public final class Audience implements AutoCloseable {
   /** Waits until all have the latest map, and says when by the wall clock the last one got it. */
   long catchUp() throws IOException {
     return ask(Question.CATCH_UP);
+  }
+
+  /** When the last first had a map in which every shard has a server, and none one of those. */
+  long whenAllKnewHeirsOf(List<Long> incarnations) throws IOException {
+    return ask(Question.HEIRS_KNOWN, incarnations);
   }
 
   /** The followers whose map is wrong, and the times that one was sent an older map than it had. */
@@ -71,7 +85,15 @@ public final class Audience implements AutoCloseable {
   }
 
   private long ask(Question question) throws IOException {
-    questions.append(question.name()).append('\n').flush();
+    return ask(question, List.of());
+  }
+
+  private long ask(Question question, List<Long> numbers) throws IOException {
+    questions.append(question.name());
+    for (long number : numbers) {
+      questions.append(' ').append(Long.toString(number));
+    }
+    questions.append('\n').flush();
     String answer = answers.readLine();
     if (answer == null) {
       throw new IOException("the followers' process has ended: see " + log);
@@ -79,36 +101,37 @@ public final class Audience implements AutoCloseable {
     return Long.parseLong(answer);
   }
 
-  /** Takes the number of followers, the table, and the coordinators' addresses. */
+  /** Takes the number of followers, the tables, and the coordinators' addresses. */
   public static void main(String[] arguments) throws Exception {
     List<Address> coordinators = Stream.of(arguments).skip(2).map(Address::parse).toList();
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     try (var followers =
-        new Followers(Integer.parseInt(arguments[0]), coordinators, arguments[1])) {
+        new Followers(
+            Integer.parseInt(arguments[0]),
+            coordinators,
+            Splitter.on(',').splitToList(arguments[1]))) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        System.out.println(answer(Question.valueOf(line), followers));
+        List<String> words = Splitter.on(' ').splitToList(line);
+        List<Long> numbers = words.stream().skip(1).map(Long::valueOf).toList();
+        System.out.println(answer(Question.valueOf(words.getFirst()), numbers, followers));
       }
     }
   }
 
-  private static long answer(Question question, Followers followers)
+  private static long answer(Question question, List<Long> numbers, Followers followers)
       throws InterruptedException, TimeoutException {
     return switch (question) {
       case READY -> 0;
       case START -> {
-        followers.start();
+        followers.start(PATIENCE);
         yield 0;
       }
       case CATCH_UP -> {
-        followers.awaitVersion(followers.latest().version(), PATIENCE);
+        followers.catchUp(PATIENCE);
         yield followers.lastNewsMicros();
       }
-      case COUNT_MISLED -> {
-        Followers.Edition latest = followers.latest();
-        followers.awaitVersion(latest.version(), PATIENCE);
-        yield followers.digests().stream().filter(digest -> digest != latest.digest()).count()
-            + followers.stepsBack();
-      }
+      case HEIRS_KNOWN -> followers.whenAllKnewHeirsOf(Set.copyOf(numbers));
+      case COUNT_MISLED -> followers.countMisled(followers.catchUp(PATIENCE));
     };
   }
 }

@@ -6,6 +6,8 @@ import static io.refloat.drill.stage.Units.seconds;
 import com.google.common.io.Closer;
 import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
@@ -40,7 +42,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** One run of the {@link FleetDrill}, from top to bottom. */
-final class Voyage implements AutoCloseable {
+final class FleetRun implements AutoCloseable {
   /** Of 64 MB each, which makes Tidewell's 375 MB a shard. */
   private static final int FILES_PER_SHARD = 6;
 
@@ -65,18 +67,20 @@ final class Voyage implements AutoCloseable {
   private final Admin admin;
   private final StandIns servers;
   private final Churn churn;
-  private final Logbook logbook;
+  private final PhaseCosts phases;
 
   private record Loss(
       int orphans,
       Duration fenced,
       Duration reassigned,
       Duration known,
+      Duration heirsKnown,
+      Duration heirsKnownFromFault,
       Map<String, WaitTimes.Summary> console) {}
 
   private record Operations(long perSecond, int snapshots, long snapshotBytes, double delayMs) {}
 
-  Voyage(DrillRun run, FleetPlan plan, LocalCluster cluster) {
+  FleetRun(DrillRun run, FleetPlan plan, LocalCluster cluster) {
     this.run = run;
     this.plan = plan;
     this.cluster = cluster;
@@ -91,8 +95,8 @@ final class Voyage implements AutoCloseable {
     closer.register(servers::close);
     var queries = new Queries(coordinators);
     closer.register(queries::close);
-    churn = new Churn(admin, servers, plan.shards(), 0, run.seed());
-    logbook = new Logbook(run, queries);
+    churn = new Churn(admin, servers, plan.tables().firstEntry().getValue(), 0, run.seed());
+    phases = new PhaseCosts(run, queries);
   }
 
   Drill.Findings run(List<String> jvmOptions) throws Exception {
@@ -100,19 +104,25 @@ final class Voyage implements AutoCloseable {
     long generation = admin.status().getGeneration();
     try (var active = new Gauges(cluster.process(coordinators.getFirst()).orElseThrow());
         var standby = new Gauges(cluster.process(coordinators.getLast()).orElseThrow());
-        var audience = new Audience(cluster, plan.followers(), Churn.TABLE)) {
-      long files = found(active, audience);
-      Loss loss = restAndLoseRack(coordinators.getFirst(), active, audience);
+        var followers = new FollowerProcess(cluster, plan.followers(), plan.tables().keySet())) {
+      long files = found(active, followers);
+      Loss loss = restAndLoseRack(coordinators.getFirst(), active, followers);
 
-      Cost rebalance = logbook.phase("rebalance", active, this::awaitBalance);
+      double balanced =
+          plan.onlyRackLoss() ? 0 : phases.phase("rebalance", active, this::awaitBalance).seconds();
       // The checks below compare the map with the servers, and need both to stand still.
       Automatic.switchOff(admin);
-      Operations operations = operate(active);
-      check("after the operations", audience, generation);
-      takeOver(coordinators.getFirst(), standby);
-      check("after the takeover", audience, generation + 1);
-      restartServers(standby);
-      check("after all servers restarted", audience, generation + 1);
+      var operations = new Operations(0, 0, 0, 0);
+      if (plan.onlyRackLoss()) {
+        check("after the loss", followers, generation);
+      } else {
+        operations = operate(active);
+        check("after the operations", followers, generation);
+        takeOver(coordinators.getFirst(), standby);
+        check("after the takeover", followers, generation + 1);
+        restartServers(standby);
+        check("after all servers restarted", followers, generation + 1);
+      }
       if (servers.evictions() > 0) {
         run.violations().add(servers.evictions() + " healthy servers were evicted");
       }
@@ -128,8 +138,8 @@ final class Voyage implements AutoCloseable {
               loss.orphans(),
               seconds(loss.fenced()),
               seconds(loss.reassigned()),
-              seconds(loss.known()),
-              rebalance.seconds(),
+              seconds(loss.known()), seconds(loss.heirsKnown()), seconds(loss.heirsKnownFromFault()),
+              balanced,
               Automatic.leastShare(admin.status()),
               operations.perSecond(),
               operations.snapshots(),
@@ -139,7 +149,7 @@ final class Voyage implements AutoCloseable {
               servers.evictions(),
               loss.console(),
               jvmOptions,
-              logbook.costs()));
+              phases.costs()));
     }
   }
 
@@ -149,35 +159,38 @@ final class Voyage implements AutoCloseable {
   }
 
   /** Brings in the servers, the table, its files and its followers. Returns the number of files. */
-  private long found(Gauges coordinator, Audience audience) throws Exception {
-    logbook.phase(
+  private long found(Gauges coordinator, FollowerProcess followers) throws Exception {
+    phases.phase(
         "join",
         coordinator,
         () -> {
           servers.join();
           awaitAllLive();
         });
-    logbook.phase("create", coordinator, churn::createTable);
+    phases.phase("create", coordinator, this::createTables);
     var reports = new AtomicLong();
-    logbook.phase("files", coordinator, () -> reports.set(servers.reportAll(FILES_PER_SHARD)));
-    logbook.phase(
-        "follow",
-        coordinator,
-        () -> {
-          audience.start();
-          audience.catchUp();
-        });
+    phases.phase("files", coordinator, () -> reports.set(servers.reportAll(FILES_PER_SHARD)));
+    phases.phase("follow", coordinator, followers::start);
     return reports.get() * FILES_PER_SHARD;
   }
 
-  private Loss restAndLoseRack(Node active, Gauges coordinator, Audience audience)
+  private void createTables() {
+    plan.tables()
+        .forEach(
+            (name, shards) ->
+                admin.run(
+                    OperationRequest.createTable(
+                        name, List.of(Family.named("f")), OperationRequest.evenHexSplits(shards))));
+  }
+
+  private Loss restAndLoseRack(Node active, Gauges coordinator, FollowerProcess followers)
       throws Exception {
     HeldTable held = plan.queued() > 0 ? new HeldTable(admin, plan.queued()) : null;
     Loss loss;
     try (var viewers =
         new ConsoleViewers(plan.viewers(), active.address(), servers.all().getFirst().name())) {
-      logbook.phase("rest", coordinator, () -> Thread.sleep(REST));
-      loss = loseRack(coordinator, audience, viewers);
+      phases.phase("rest", coordinator, () -> Thread.sleep(REST));
+      loss = loseRack(coordinator, followers, viewers);
       if (viewers.failures() > 0) {
         run.violations().add("the console failed " + viewers.failures() + " requests");
       }
@@ -188,17 +201,24 @@ final class Voyage implements AutoCloseable {
     return loss;
   }
 
-  private Loss loseRack(Gauges coordinator, Audience audience, ConsoleViewers viewers)
+  private Loss loseRack(Gauges coordinator, FollowerProcess followers, ConsoleViewers viewers)
       throws Exception {
     try (var rack = new LostRack(servers, admin, storage)) {
-      requirePromise(logbook.phase("rack_loss", coordinator, rack::lose));
+      requirePromise(phases.phase("rack_loss", coordinator, rack::lose));
+      long allKnown = followers.catchUp();
+      long heirsKnown = followers.whenAllKnewHeirsOf(rack.incarnations());
       var loss =
           new Loss(
               rack.orphans(),
               rack.fencing(),
               rack.reassignment(),
-              rack.sinceDetection(audience.catchUp()),
+              rack.sinceDetection(allKnown),
+              rack.sinceDetection(heirsKnown),
+              rack.sinceFault(heirsKnown),
               viewers.waits());
+      if (plan.onlyRackLoss()) {
+        Automatic.switchOff(admin);
+      }
       rack.restart();
       awaitAllLive();
       return loss;
@@ -219,7 +239,7 @@ final class Voyage implements AutoCloseable {
   private Operations operate(Gauges coordinator) throws Exception {
     var snapshots = new Snapshots(storage);
     long before = churn.acknowledged();
-    Cost cost = logbook.phase("operations", coordinator, () -> churnThrough(snapshots));
+    Cost cost = phases.phase("operations", coordinator, () -> churnThrough(snapshots));
     return new Operations(
         Math.round((churn.acknowledged() - before) / cost.seconds()),
         snapshots.count(),
@@ -258,7 +278,7 @@ final class Voyage implements AutoCloseable {
   /** Freezes the active coordinator until its successor has completed a split. */
   private void takeOver(Node active, Gauges successor) throws Exception {
     try {
-      logbook.phase(
+      phases.phase(
           "takeover",
           successor,
           () -> {
@@ -276,13 +296,13 @@ final class Voyage implements AutoCloseable {
     for (StandIn server : servers.all()) {
       storage.fenceLog(new StoragePath(StorageLayout.serverLog(server.holdings().incarnation())));
     }
-    Logbook.Work restart =
+    PhaseCosts.Work restart =
         () -> {
           servers.join();
           Stage.await("every shard has an heir", () -> servers.openShards() >= churn.shards());
           Stage.await("every shard is open", () -> admin.status().getOfflineShards() == 0);
         };
-    requirePromise(logbook.phase("restart_all", coordinator, restart));
+    requirePromise(phases.phase("restart_all", coordinator, restart));
   }
 
   private void requirePromise(Cost recovery) {
@@ -292,7 +312,7 @@ final class Voyage implements AutoCloseable {
     }
   }
 
-  private void check(String when, Audience audience, long generation) throws IOException {
+  private void check(String when, FollowerProcess followers, long generation) throws IOException {
     run.step("checking the state " + when);
     Consumer<String> wrong = what -> run.violations().add(when + ", " + what);
     ClusterStatus status = admin.status();
@@ -302,8 +322,10 @@ final class Voyage implements AutoCloseable {
     if (servers.liveIn(status) != plan.servers()) {
       wrong.accept("%d of %d servers are live".formatted(servers.liveIn(status), plan.servers()));
     }
-    servers.disagreementWith(admin.shards(Churn.TABLE), churn.shards()).ifPresent(wrong);
-    long misled = audience.countMisled();
+    var map = plan.tables().keySet().stream().flatMap(it -> admin.shards(it).stream()).toList();
+    int ofOthers = plan.shards() - plan.tables().firstEntry().getValue();
+    servers.disagreementWith(map, churn.shards() + ofOthers).ifPresent(wrong);
+    long misled = followers.countMisled();
     if (misled > 0) {
       wrong.accept(misled + " followers had been sent a wrong or an older map");
     }

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs phases one after another, and keeps what each cost. */
-final class Logbook {
-  private static final Logger log = LoggerFactory.getLogger(Logbook.class);
+final class PhaseCosts {
+  private static final Logger log = LoggerFactory.getLogger(PhaseCosts.class);
 
   private final DrillRun run;
   private final Queries queries;
@@ -26,7 +26,7 @@ final class Logbook {
     void run() throws Exception;
   }
 
-  Logbook(DrillRun run, Queries queries) {
+  PhaseCosts(DrillRun run, Queries queries) {
     this.run = run;
     this.queries = queries;
   }

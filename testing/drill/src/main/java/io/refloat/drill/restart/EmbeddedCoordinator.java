@@ -22,7 +22,7 @@ import java.time.Duration;
  * service, but its calls skip the sockets, and it does not ask the catalog to delete the millions
  * of files that the stand-ins only named.
  */
-final class Scribe implements AutoCloseable {
+final class EmbeddedCoordinator implements AutoCloseable {
   /** The stand-ins share this process, and stop whenever it does. */
   private static final Duration SILENCE_LIMIT = Duration.ofMinutes(1);
 
@@ -35,7 +35,7 @@ final class Scribe implements AutoCloseable {
   private final Coordinator coordinator;
 
   /** Takes the place of {@code node}, whose process must be dead. */
-  Scribe(LocalCluster cluster, Node node, Shortcut network) {
+  EmbeddedCoordinator(LocalCluster cluster, Node node, InProcessNetwork network) {
     var settings =
         CoordinatorSettings.of(node.name(), node.rack(), node.address())
             .withTimeouts(Timeouts.DEFAULT.withSilence(SILENCE_LIMIT))
