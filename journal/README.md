@@ -134,6 +134,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 - [Thirty servers, then 120, then 600](scale-steps.md)
 - [A thousand clients follow the shard map](scale-shard-map.md)
+- [Shard maps for thousands of clients](maps-for-thousands.md)
 - [One held call for all of a client's tables](one-watch-for-each-client.md)
 - [When every splitter is slow](scale-slow-splitters.md)
 
@@ -246,7 +247,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K25 | [A catalog that is starved of processors commits nothing for a minute](bug-starved-catalog-commits-nothing.md) | open |
 | K26 | [A flood or starvation can get a healthy server evicted](bug-floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](bug-deadly-shard-uses-up-servers.md) | open |
-| K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | open |
+| K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | in the fault model |

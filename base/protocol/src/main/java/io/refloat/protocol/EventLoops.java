@@ -35,7 +35,14 @@ final class EventLoops {
     }
   }
 
-  /** For the calls that a process answers. */
+  /** For a port's new connections and their handshakes, so that a storm of them delays no call. */
+  static final class Arrivals {
+    static final EventLoopGroup GROUP = new Serving("accept-loop");
+
+    private Arrivals() {}
+  }
+
+  /** For the calls of nodes that a process answers. */
   static final class Port {
     static final EventLoopGroup GROUP = new Serving("port-loop");
     static final Class<? extends ServerChannel> SOCKET =
@@ -44,7 +51,7 @@ final class EventLoops {
     private Port() {}
   }
 
-  /** For the connections whose certificate is a client's. */
+  /** For those of clients. */
   static final class Clients {
     static final EventLoopGroup GROUP = new Serving("client-loop");
 

@@ -21,7 +21,6 @@ import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
-import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -83,6 +82,7 @@ public final class GrpcNetwork implements Network {
   private volatile Set<Address> controlPeers = Set.of();
   private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
+  private volatile boolean listens;
   private volatile boolean lendsLoops;
   private volatile boolean offersToRelay;
 
@@ -179,6 +179,7 @@ public final class GrpcNetwork implements Network {
 
   @Override
   public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+    listens = true;
     var memory = new RequestMemory(Runtime.getRuntime().maxMemory());
     List<ServerServiceDefinition> services =
         Stream.concat(streaming.stream(), Stream.of(paths.service()))
@@ -206,6 +207,11 @@ public final class GrpcNetwork implements Network {
           .warn("Cannot answer probes on the UDP port {}: {}", calls.address(), e.getMessage());
       return calls;
     }
+  }
+
+  /** For a stand-in, which must fall silent while its process runs on. */
+  public Optional<ProbePort> probePort() {
+    return Optional.ofNullable(probes);
   }
 
   @Override
@@ -251,8 +257,8 @@ public final class GrpcNetwork implements Network {
     NettyServerBuilder port =
         guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
     if (portHasOwnLoops) {
-      port.bossEventLoopGroup(EventLoops.Port.GROUP)
-          .workerEventLoopGroup(EventLoops.Port.GROUP)
+      port.bossEventLoopGroup(EventLoops.Arrivals.GROUP)
+          .workerEventLoopGroup(EventLoops.Arrivals.GROUP)
           .channelType(EventLoops.Port.SOCKET);
     }
     return port.directExecutor()
@@ -268,7 +274,7 @@ public final class GrpcNetwork implements Network {
     var limit = ConnectionLimit.forHeap(MAX_CALLS_PER_CONNECTION);
     if (tls.isEmpty()) {
       return NettyServerBuilder.forAddress(
-          address, limit.around(wrap.apply(InternalProtocolNegotiators.serverPlaintext())));
+          address, limit.around(wrap.apply(Negotiators.forServingPlainly(portHasOwnLoops))));
     }
     ServerCredentials credentials = limit.around(wrap.apply(Negotiators.forServing(tls.get())));
     var control = new AccessControl(metrics);
@@ -285,7 +291,7 @@ public final class GrpcNetwork implements Network {
     controlPeers = Set.copyOf(peers);
   }
 
-  /** So that a flood of requests never delays a call that this process makes, such as an append. */
+  /** So that a flood of requests delays no node's call, and none that this process makes. */
   public void usePortLoops() {
     portHasOwnLoops = true;
   }
@@ -337,6 +343,9 @@ public final class GrpcNetwork implements Network {
   }
 
   private ManagedChannel open(NettyChannelBuilder builder, Address socket, Address peer) {
+    if (listens || portHasOwnLoops || controlPeers.contains(peer)) {
+      builder.maxInboundMetadataSize(NodeMark.HEADER_LIMIT);
+    }
     builder
         .directExecutor()
         // A second delivery could be applied although the first was refused.

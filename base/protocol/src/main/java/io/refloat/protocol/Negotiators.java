@@ -24,7 +24,14 @@ final class Negotiators {
     Consumer<ChannelPipeline> guard = tls.newPortGuard(true);
     return preparing(
         InternalProtocolNegotiators.serverTls(tls.forServing()),
-        (pipeline, http2) -> guard.accept(pipeline.addFirst(new ClientHandover.Installer())));
+        (pipeline, http2) -> guard.accept(pipeline.addFirst(new ConnectionHandover.Installer())));
+  }
+
+  static ProtocolNegotiator forServingPlainly(boolean keepsClientsApart) {
+    ProtocolNegotiator plain = InternalProtocolNegotiators.serverPlaintext();
+    return keepsClientsApart
+        ? preparing(plain, (pipeline, http2) -> pipeline.addFirst(ConnectionHandover.withoutTls()))
+        : plain;
   }
 
   static ChannelCredentials forCalling(TlsCredentials tls) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
@@ -23,10 +22,9 @@ class SharedPortTest {
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
 
   /**
-   * Every thread of the port is at work for some client here. With no TLS, none is known as one.
+   * Clients keep as many threads at work as the port has, and no certificate shows what they are.
    */
   @Test
-  @KnownBug(id = "K29", failsWith = "DEADLINE_EXCEEDED")
   void aHeartbeatDoesNotWaitForWhatClientsAskOfTheSamePort() throws Exception {
     int threads = Iterables.size(EventLoops.Port.GROUP);
     var busy = new Semaphore(0);

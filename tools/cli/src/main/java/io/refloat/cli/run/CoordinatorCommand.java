@@ -90,6 +90,7 @@ final class CoordinatorCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process)
       throws InterruptedException, ExecutionException {
+    network.usePortLoops();
     CoordinatorSettings settings = settings();
     Logging.inBackground(OperationLog.class);
     SharedStorage storage =

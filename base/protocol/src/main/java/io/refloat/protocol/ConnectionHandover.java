@@ -1,8 +1,10 @@
 package io.refloat.protocol;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
@@ -11,22 +13,29 @@ import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves an accepted connection to {@link EventLoops.Clients} once its certificate has shown that it
- * is no node's, so that no client's work delays a heartbeat or an append.
+ * Moves an accepted connection to the threads for nodes or to those for clients, so that no
+ * client's work delays a heartbeat or an append. Its certificate says which, or else its {@link
+ * NodeMark}.
  *
- * <p>It stands behind TLS, and keeps the end of the handshake from gRPC until the move is over.
- * gRPC therefore only ever knows the connection on its new thread.
+ * <p>It keeps from gRPC the event on which that would begin, until the move is over. gRPC therefore
+ * only ever knows the connection on its new thread.
  */
-final class ClientHandover extends ChannelInboundHandlerAdapter {
-  private final SslHandler tls;
+final class ConnectionHandover extends ChannelInboundHandlerAdapter {
+  private final @Nullable SslHandler tls;
+  private final Queue<Object> events = new ArrayDeque<>();
 
   /** No more than the rest of one read, after which the old thread lets the connection go. */
   private final Queue<Object> unread = new ArrayDeque<>();
 
-  private ClientHandover(SslHandler tls) {
+  private ConnectionHandover(@Nullable SslHandler tls) {
     this.tls = tls;
+  }
+
+  static ConnectionHandover withoutTls() {
+    return new ConnectionHandover(null);
   }
 
   /** Stands before TLS, which gRPC adds when it sees fit, and puts the handover behind it. */
@@ -34,7 +43,9 @@ final class ClientHandover extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       ChannelHandlerContext tls = context.pipeline().context(SslHandler.class);
-      context.pipeline().addAfter(tls.name(), null, new ClientHandover((SslHandler) tls.handler()));
+      context
+          .pipeline()
+          .addAfter(tls.name(), null, new ConnectionHandover((SslHandler) tls.handler()));
       context.pipeline().remove(this);
       context.fireChannelRead(bytes);
     }
@@ -42,18 +53,22 @@ final class ClientHandover extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess())) {
-      context.fireUserEventTriggered(event);
-    } else if (isOfNode() || !context.channel().isActive()) {
-      passOn(context, event);
+    if (tls == null) {
+      events.add(event);
+    } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      events.add(event);
+      move(context, isOfNode(tls));
     } else {
-      context.channel().deregister().addListener(left -> join(context, event));
+      context.fireUserEventTriggered(event);
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     unread.add(bytes);
+    if (tls == null && unread.size() == 1) {
+      move(context, NodeMark.isIn((ByteBuf) bytes));
+    }
   }
 
   @Override
@@ -63,23 +78,35 @@ final class ClientHandover extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private boolean isOfNode() {
+  private static boolean isOfNode(SslHandler tls) {
     return CertificateHolder.peerOf(tls.engine().getSession())
         .filter(holder -> holder.role() == AccessRole.NODE)
         .isPresent();
   }
 
-  private void join(ChannelHandlerContext context, Object handshake) {
+  /** On a port without threads of its own, nodes stay where they are. */
+  private void move(ChannelHandlerContext context, boolean isOfNode) {
+    Channel channel = context.channel();
+    boolean stays = isOfNode && !(channel.eventLoop().parent() instanceof EventLoops.Serving);
+    if (stays || !channel.isActive()) {
+      passOn(context);
+    } else {
+      EventLoopGroup threads = isOfNode ? EventLoops.Port.GROUP : EventLoops.Clients.GROUP;
+      channel.deregister().addListener(left -> join(context, threads));
+    }
+  }
+
+  private void join(ChannelHandlerContext context, EventLoopGroup threads) {
     Channel channel = context.channel();
     if (!channel.isOpen()) {
       return;
     }
-    EventLoops.Clients.GROUP
+    threads
         .register(channel)
         .addListener(
             joined -> {
               if (joined.isSuccess() && channel.isActive()) {
-                passOn(context, handshake);
+                passOn(context);
                 channel.pipeline().fireChannelReadComplete();
               } else {
                 Connections.cut(channel);
@@ -89,8 +116,10 @@ final class ClientHandover extends ChannelInboundHandlerAdapter {
             });
   }
 
-  private void passOn(ChannelHandlerContext context, Object handshake) {
-    context.fireUserEventTriggered(handshake);
+  private void passOn(ChannelHandlerContext context) {
+    while (!events.isEmpty()) {
+      context.fireUserEventTriggered(events.remove());
+    }
     while (!unread.isEmpty()) {
       context.fireChannelRead(unread.remove());
     }
