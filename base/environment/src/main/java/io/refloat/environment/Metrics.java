@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * <p>A name is the one that Prometheus shows, so that a search for it finds the code: {@code
  * refloat_}, then words in lower case, then the unit. Labels are pairs of a key and a value, and
  * one name always has the same keys. Values come from a small fixed set, such as an enum: never a
- * table, a shard, a client or an address.
+ * client or an address, and a table or a shard only where the caller keeps their number small.
  *
  * <p>Asking again for the same name and labels continues the same series. That costs a lookup, so a
  * busy path keeps its counter or timer in a field. So does whatever an alert watches: a series that

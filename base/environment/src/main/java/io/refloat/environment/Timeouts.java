@@ -118,6 +118,11 @@ public record Timeouts(
     return stall.plus(silence);
   }
 
+  /** A server logs a request that has taken this long. */
+  public Duration slowRequest() {
+    return call.dividedBy(12);
+  }
+
   /** How often a writer looks whether a copy lags. */
   public Duration lagCheck() {
     return lag.dividedBy(10);

@@ -1,10 +1,43 @@
 package io.refloat.protocol;
 
+import io.grpc.Attributes;
 import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.refloat.protocol.security.AccessControl;
+import java.util.function.Supplier;
 
-/** For handlers that hold a call until they have news. */
+/** What a handler can learn of the caller whose call its thread has just been handed. */
 public final class Callers {
+  private static final Context.Key<Attributes> CONNECTION = Context.key("connection");
+
+  /** Lets handlers {@link #identify} their callers. */
+  static final ServerInterceptor NOTING =
+      new ServerInterceptor() {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+          return Contexts.interceptCall(
+              Context.current().withValue(CONNECTION, call.getAttributes()), call, headers, next);
+        }
+      };
+
   private Callers() {}
+
+  /**
+   * Gives the caller's certificate, if any, and address, on any thread. That costs nothing until it
+   * is asked.
+   */
+  public static Supplier<String> identify() {
+    Context call = Context.current();
+    return () -> {
+      Attributes connection = CONNECTION.get(call);
+      return connection == null ? "an unknown caller" : AccessControl.describePeerOf(connection);
+    };
+  }
 
   /**
    * Runs {@code letGo} once the call that this thread is handling has ended, answered or not. Held

@@ -188,6 +188,7 @@ public final class GrpcNetwork implements Network {
             .toList();
     Server server =
         serverFor(address, UnaryOperator.identity())
+            .intercept(Callers.NOTING)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
             .addServices(services)

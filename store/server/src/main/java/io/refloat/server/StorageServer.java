@@ -18,11 +18,13 @@ import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.lifecycle.WitnessCalls;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.server.rpc.DataService;
+import io.refloat.server.rpc.SlowRequestLog;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.BlockCodec;
 import io.refloat.storage.SharedStorage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage server. It joins the cluster, hosts the shards that the coordinator gives it, and when
@@ -46,7 +48,12 @@ public final class StorageServer implements AutoCloseable {
     var routes = new Routes();
     var time =
         new TimeChecks(process.clock(), witnesses, environment.machine(), settings.timeouts());
-    new DataService(this::desk, time, process.scheduler(), environment, process.counters())
+    var slowLog =
+        new SlowRequestLog(
+            environment,
+            settings.timeouts().slowRequest(),
+            LoggerFactory.getLogger(SlowRequestLog.class)::info);
+    new DataService(this::desk, time, process.scheduler(), environment, process.counters(), slowLog)
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
     routes.add(

@@ -25,8 +25,10 @@ import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.GetOverviewRequest;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.inspection.Overview;
+import io.refloat.protocol.inspection.ShardSummary;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -130,6 +132,23 @@ final class ClusterReader {
       int wanted = request.getLimit() - found.getShardsCount();
       var rest = request.toBuilder().setFrom(found.getNext()).setLimit(wanted).build();
       found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
+    }
+    return found.build();
+  }
+
+  /** Looks at every shard that the request selects, and keeps the highest in its order. */
+  FindShardsReply highestShards(FindShardsRequest request, AtomicInteger calls) {
+    var found = FindShardsReply.newBuilder().setNext(request.getFrom());
+    while (found.hasNext()) {
+      calls.incrementAndGet();
+      var rest = request.toBuilder().setFrom(found.getNext()).build();
+      found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
+      List<ShardSummary> highest =
+          found.getShardsList().stream()
+              .sorted(Comparator.comparingLong(ShardSummary::getRank).reversed())
+              .limit(request.getLimit())
+              .toList();
+      found.clearShards().addAllShards(highest);
     }
     return found.build();
   }

@@ -16,6 +16,7 @@ import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -135,7 +136,12 @@ final class ConsoleApi {
         .getFromBuilder()
         .setTable(parameter(uri, request.getOnlyThatTable() ? "table" : "from_table"))
         .setKey(ByteString.copyFrom(HexFormat.of().parseHex(parameter(uri, "from_key"))));
-    return cluster.shards(request.build(), calls);
+    String order = parameter(uri, "order");
+    if (order.isEmpty()) {
+      return cluster.shards(request.build(), calls);
+    }
+    request.setOrder(FindShardsRequest.Order.valueOf(order.toUpperCase(Locale.ROOT)));
+    return cluster.highestShards(request.build(), calls);
   }
 
   private Object operations(QueryStringDecoder uri) {

@@ -17,20 +17,38 @@ const SHARD_COLUMNS = [
   'Unflushed#',
   'Requests/s#',
 ];
+const TABLE_ORDERS = {
+  name: {text: 'By name', rank: it => it.offline_shards},
+  requests: {text: 'Busiest', rank: it => it.requests_per_second},
+  stored: {text: 'Largest', rank: it => it.stored_bytes},
+};
+const SHARD_ORDERS = [
+  ['By key', undefined],
+  ['Busiest', 'requests'],
+  ['Largest', 'stored'],
+  ['Unflushed', 'unflushed'],
+  ['Files', 'files'],
+];
 const LEVELS = {open: 'good', opening: 'busy', closing: 'busy', closed: 'warning', recovering: 'bad'};
 
-export function tablesPage(_, {search = ''}) {
+export function tablesPage(_, {search = '', order = 'name'}) {
   return panel(
     'Tables',
-    searchBox('search', 'Search', search, 'Part of a name'),
+    [
+      searchBox('search', 'Search', search, 'Part of a name'),
+      choices(
+        Object.entries(TABLE_ORDERS).map(([name, {text}]) => [text, href('tables', {search, order: name}), name === order]),
+      ),
+    ],
     loaded(live('tables'), ({tables}) => {
       const found = tables.filter(it => it.schema.name.toLowerCase().includes(search.toLowerCase()));
       if (tables.length === 0)
         return empty('There are no tables yet. Make one with ', h('code', 'refloat table create'), '.');
       if (found.length === 0) return empty('No table has that in its name.');
-      const shown = found.toSorted((a, b) => b.offline_shards - a.offline_shards).slice(0, MOST_TABLES_SHOWN);
+      const rank = TABLE_ORDERS[order]?.rank ?? TABLE_ORDERS.name.rank;
+      const shown = found.toSorted((a, b) => rank(b) - rank(a)).slice(0, MOST_TABLES_SHOWN);
       return [
-        table(['Table', 'State', 'Families', 'Shards#', 'Stored#'], shown.map(tableRow)),
+        table(['Table', 'State', 'Families', 'Shards#', 'Stored#', 'Requests/s#'], shown.map(tableRow)),
         found.length > shown.length &&
           h('p.note', `${shown.length} of ${number(found.length)}. Search to find the others.`),
       ];
@@ -39,12 +57,13 @@ export function tablesPage(_, {search = ''}) {
 }
 
 export function shardsPage({nodes}, parameters) {
-  const {table: name, server, key, offline, from_table, from_key} = parameters;
-  const filter = {table: name, server, key, offline};
+  const {table: name, server, key, offline, order, from_table, from_key} = parameters;
+  const filter = {table: name, server, key, offline, order};
   const feed = live('shards', {
     table: name,
     server,
     offline,
+    order,
     from_table,
     from_key: from_key ?? (name && keyHex(key ?? '')),
   });
@@ -57,6 +76,7 @@ export function shardsPage({nodes}, parameters) {
       ['All', href('shards', {...filter, offline: 0}), !offline],
       ['Offline', href('shards', {...filter, offline: 1}), !!offline],
     ]),
+    choices(SHARD_ORDERS.map(([text, by]) => [text, href('shards', {...filter, order: by}), by === order])),
   ];
   return panel(
     'Shards',
@@ -91,7 +111,7 @@ function noShards({table, server, offline}, nodes) {
   return empty(server ? `${server} has no such shard.` : 'There are no shards yet.');
 }
 
-function tableRow({schema, shards, offline_shards, stored_bytes}) {
+function tableRow({schema, shards, offline_shards, stored_bytes, requests_per_second}) {
   const limits = family =>
     `,versions=${family.max_versions}${family.max_age_micros ? `,age=${exactDuration(family.max_age_micros)}` : ''}`;
   const offline = link(
@@ -105,6 +125,7 @@ function tableRow({schema, shards, offline_shards, stored_bytes}) {
     schema.families.map(family => h('span.tag', family.name, h('span.detail', limits(family)))),
     number(shards),
     bytes(stored_bytes),
+    number(requests_per_second),
   ];
 }
 

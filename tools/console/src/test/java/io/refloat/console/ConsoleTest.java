@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,7 @@ class ConsoleTest {
         "/api/<script>",
         "/api/operation?id=<script>",
         "/api/shards?from_key=<script>",
+        "/api/shards?order=<script>",
         "/api/shards?table=%zz<script>"
       })
   void aBadPathOrParameterIsRefusedWithoutBeingRepeated(String uri) {
@@ -153,6 +155,16 @@ class ConsoleTest {
 
     assertThat(page.split("\"quarantined\"", -1)).hasSize(OperationIndex.PAGE + 1);
     assertThat(page).endsWith("\"key\":\"" + "00".repeat(OperationIndex.PAGE + 1) + "\"}}");
+  }
+
+  @Test
+  void theBusiestShardsAreChosenFromAllThatThereAre() {
+    String page =
+        ask("GET", "/api/shards?from_key=00&order=requests", "Host: db1").content().toString(UTF_8);
+
+    assertThat(Pattern.compile("\"rank\":(\\d+)").matcher(page).results().map(it -> it.group(1)))
+        .hasSize(OperationIndex.PAGE)
+        .startsWith("99", "99", "98");
   }
 
   @Test
@@ -177,8 +189,10 @@ class ConsoleTest {
   private static CompletableFuture<FindShardsReply> oneShardACall(FindShardsRequest request) {
     var key = request.getFrom().getKey();
     var reply = FindShardsReply.newBuilder();
-    reply.addShardsBuilder();
-    reply.getNextBuilder().setKey(key.concat(key.substring(0, 1)));
+    reply.addShardsBuilder().setRank(key.size() % 100);
+    if (key.size() < 220) {
+      reply.getNextBuilder().setKey(key.concat(key.substring(0, 1)));
+    }
     return completedFuture(reply.build());
   }
 }

@@ -52,6 +52,12 @@ public final class AccessControl extends ServerTransportFilter implements Server
             : "");
   }
 
+  /** For a log: the holder of the certificate, if there is one, and the address. */
+  public static String describePeerOf(Attributes connection) {
+    CertificateHolder peer = connection.get(PEER);
+    return (peer == null ? "" : peer + " at ") + connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+  }
+
   @Override
   public Attributes transportReady(Attributes connection) {
     Attributes.Builder known = connection.toBuilder().set(LOGGED, new AtomicBoolean());

@@ -221,7 +221,7 @@ public final class AdminService {
   }
 
   public CompletableFuture<ListTablesReply> listTables() {
-    return listings.make(view -> StatusViews.tables(view.state(), detector));
+    return listings.make(view -> StatusViews.tables(view.state(), loads, detector));
   }
 
   public CompletableFuture<ListSnapshotsReply> listSnapshots(ListSnapshotsRequest request) {

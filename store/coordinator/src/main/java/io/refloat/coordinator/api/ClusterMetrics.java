@@ -24,6 +24,7 @@ public final class ClusterMetrics {
   private final SharedStorage storage;
   private final ReportedLoads loads;
   private final FailureDetector detector;
+  private final LoadMetrics load;
   private Duration nextReading = Duration.ZERO;
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile int stuck;
@@ -34,6 +35,7 @@ public final class ClusterMetrics {
     this.loads = loads;
     this.storage = storage;
     this.metrics = metrics;
+    this.load = new LoadMetrics(metrics, loads.ranking());
   }
 
   /** Called often, on the core's thread. */
@@ -46,6 +48,7 @@ public final class ClusterMetrics {
       nextReading = view.clock().plus(READ_EVERY);
       status = StatusViews.status(view, 0, storage, loads, detector);
       stuck = view.stuck();
+      load.update(view.state());
       if (first) {
         register();
       }

@@ -207,6 +207,7 @@ public final class MembershipService {
     // Most heartbeats have no report, and a server that has been emptied never sends one.
     if (!shards.isEmpty() || transaction.state().shardsOn(server).isEmpty()) {
       loads.report(server, shards);
+      loads.ranking().report(server, shards, transaction.state());
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.api;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.placement.ReportedLoads;
@@ -12,9 +13,13 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.ShardSize;
 import io.refloat.protocol.inspection.FindShardsReply;
 import io.refloat.protocol.inspection.FindShardsRequest;
 import io.refloat.protocol.inspection.ShardSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * One call's part of a search through the shards, by table and key. It runs on the core's thread,
@@ -32,7 +37,10 @@ final class ShardSearch {
   private final FindShardsRequest request;
   private final IncarnationId server;
   private final int limit;
+  private final List<Ranked> candidates = new ArrayList<>();
   private int examined;
+
+  private record Ranked(TableState table, ShardState shard, long rank) {}
 
   ShardSearch(Availability availability, ReportedLoads loads, FindShardsRequest request) {
     this.availability = availability;
@@ -59,6 +67,15 @@ final class ShardSearch {
         break;
       }
     }
+    if (isRanked()) {
+      List<ShardSummary> highest =
+          candidates.stream()
+              .collect(Comparators.greatest(limit, Comparator.comparingLong(Ranked::rank)))
+              .stream()
+              .map(it -> summary(it.table, it.shard).toBuilder().setRank(it.rank).build())
+              .toList();
+      reply.addAllShards(highest);
+    }
     return reply.build();
   }
 
@@ -76,10 +93,27 @@ final class ShardSearch {
         reply.getNextBuilder().setTable(table.name()).setKey(start);
         return;
       }
-      if (matches) {
+      if (matches && isRanked()) {
+        candidates.add(new Ranked(table, shard, rankOf(shard)));
+      } else if (matches) {
         reply.addShards(summary(table, shard));
       }
     }
+  }
+
+  private boolean isRanked() {
+    return request.getOrder() != FindShardsRequest.Order.KEY;
+  }
+
+  private long rankOf(ShardState shard) {
+    ShardSize size = StatusViews.size(state, shard, loads);
+    return switch (request.getOrder()) {
+      case REQUESTS -> size.getRequestsPerSecond();
+      case STORED -> size.getStoredBytes();
+      case UNFLUSHED -> size.getUnflushedBytes();
+      case FILES -> size.getFiles();
+      case KEY, UNRECOGNIZED -> 0;
+    };
   }
 
   private boolean matches(ShardState shard) {

@@ -39,7 +39,7 @@ final class StatusViews {
 
   private StatusViews() {}
 
-  static ListTablesReply tables(ClusterState state, FailureDetector detector) {
+  static ListTablesReply tables(ClusterState state, ReportedLoads loads, FailureDetector detector) {
     var availability = Availability.of(state, detector);
     var reply = ListTablesReply.newBuilder().setTimeMicros(state.time().micros());
     for (TableState table : state.tables()) {
@@ -49,6 +49,7 @@ final class StatusViews {
             .setOfflineShards(availability.offlineShardsOf(table))
             .setSchema(StateWire.schema(table.schema()))
             .setShards(table.shards().size())
+            .setRequestsPerSecond(loads.ranking().rateOf(table.id()))
             .setStoredBytes(table.files().bytes());
       }
     }

@@ -22,6 +22,12 @@ public final class TermMetrics {
     gauges.add(metrics.gauge(name, help, value, labels));
   }
 
+  public GaugeFamily family(String name, String help) {
+    var family = new GaugeFamily(metrics, name, help);
+    gauges.add(family);
+    return family;
+  }
+
   public void end() {
     gauges.forEach(Metrics.Gauge::remove);
   }

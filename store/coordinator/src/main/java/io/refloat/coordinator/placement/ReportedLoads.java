@@ -15,6 +15,7 @@ public final class ReportedLoads {
   private final Map<IncarnationId, Report> reports = new HashMap<>();
   private final Map<IncarnationId, Long> replaying = new HashMap<>();
   private final Map<IncarnationId, Long> logEnds = new HashMap<>();
+  private final LoadRanking ranking = new LoadRanking();
   private long totalRate;
 
   /** What a server has said of one of its shards. */
@@ -55,6 +56,11 @@ public final class ReportedLoads {
   public void forget(IncarnationId server) {
     forgetReport(server);
     logEnds.remove(server);
+    ranking.forget(server);
+  }
+
+  public LoadRanking ranking() {
+    return ranking;
   }
 
   private void forgetReport(IncarnationId server) {

@@ -60,6 +60,7 @@ public final class ControlWire {
   static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     return new Schema(
         table.getId(),
+        table.getName(),
         table.getLastFamilyId(),
         table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList(),
         table.getGranularity() == Granularity.MILLIS);

@@ -46,6 +46,7 @@ public final class DataService {
   private final RequestScheduler scheduler;
   private final Environment environment;
   private final RequestMetrics tally;
+  private final SlowRequestLog slowLog;
   private final Tickets<WriteReply> writeTickets = new Tickets<>();
   private final Tickets<ReadReply> readTickets = new Tickets<>();
   private final Tickets<ScanReply> scanTickets = new Tickets<>();
@@ -56,6 +57,11 @@ public final class DataService {
     long tableOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
+    }
+
+    String tableNameOf(long shardId) {
+      HostedShard hosted = shards.find(new HostedShardId(shardId));
+      return hosted == null ? "(unknown)" : hosted.schema().tableName();
     }
 
     boolean limitsAge(long shardId) {
@@ -77,7 +83,9 @@ public final class DataService {
       TimeChecks time,
       RequestScheduler scheduler,
       Environment environment,
-      ServerCounters counters) {
+      ServerCounters counters,
+      SlowRequestLog slowLog) {
+    this.slowLog = slowLog;
     this.current = current;
     this.time = time;
     this.scheduler = scheduler;
@@ -160,10 +168,16 @@ public final class DataService {
     if (release == null) {
       return completedFuture(refuseAll(operations, RequestRefusals.BUSY, table));
     }
+    Runnable noteEnd = slowLog.begin(request, operations, desk::tableNameOf);
+    Runnable end =
+        () -> {
+          release.run();
+          noteEnd.run();
+        };
     var reply = new TrackedReply<R>();
     var terms =
         new PendingCall.Terms<>(
-            tickets, () -> loadOf(table), scheduler::areReadsWaitingForMemory, release);
+            tickets, () -> loadOf(table), scheduler::areReadsWaitingForMemory, end);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();

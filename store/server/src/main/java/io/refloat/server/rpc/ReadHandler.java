@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +65,6 @@ public final class ReadHandler {
     public A get() {
       return answer;
     }
-  }
-
-  private static <A> Supplier<A> begun(A answer, ReadScope scope) {
-    CompletableFuture<Boolean> horizon = scope.horizon();
-    return horizon == null ? () -> answer : new AfterHorizon<>(answer, horizon);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
@@ -158,7 +154,26 @@ public final class ReadHandler {
   }
 
   private abstract class ConfirmedReads<A, R> implements RowOperations<A, R> {
+    private final AtomicLong examined = new AtomicLong();
+    private final AtomicLong returned = new AtomicLong();
     private volatile @Nullable CompletableFuture<Boolean> confirmedAhead;
+
+    Supplier<A> begun(A answer, ReadScope scope) {
+      examined.addAndGet(scope.cellsExamined());
+      returned.addAndGet(scope.cellsReturned());
+      CompletableFuture<Boolean> horizon = scope.horizon();
+      return horizon == null ? () -> answer : new AfterHorizon<>(answer, horizon);
+    }
+
+    @Override
+    public long cellsExamined() {
+      return examined.get();
+    }
+
+    @Override
+    public long cellsReturned() {
+      return returned.get();
+    }
 
     /** One round then serves the whole call, and overlaps its waits for storage. */
     @Override

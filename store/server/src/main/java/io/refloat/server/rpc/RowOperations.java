@@ -61,6 +61,15 @@ interface RowOperations<A, R> {
    */
   CompletableFuture<List<A>> finish(List<Supplier<A>> begun);
 
+  /** By the gets or the page that have been read so far. */
+  default long cellsExamined() {
+    return 0;
+  }
+
+  default long cellsReturned() {
+    return 0;
+  }
+
   A refused(Refusal refusal);
 
   /** How much of a reply an answer fills. Only reads count, since only they can be made again. */

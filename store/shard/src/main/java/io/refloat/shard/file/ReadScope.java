@@ -60,6 +60,8 @@ public final class ReadScope {
   private long briefBytes = Long.MAX_VALUE;
   private boolean wasNotBrief;
   private long deadCells;
+  private long cellsExamined;
+  private long cellsReturned;
   private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
@@ -192,6 +194,20 @@ public final class ReadScope {
     long count = deadCells;
     deadCells = 0;
     return count;
+  }
+
+  /** For the log of slow requests. A seek examines only the cell at which it ends. */
+  public void noteCells(long examined, long returned) {
+    cellsExamined += examined;
+    cellsReturned += returned;
+  }
+
+  public long cellsExamined() {
+    return cellsExamined;
+  }
+
+  public long cellsReturned() {
+    return cellsReturned;
   }
 
   /** Steps aside for a moment, and ends the read if its deadline has passed. */

@@ -15,17 +15,28 @@ public final class Schema {
   private final Map<String, FamilySpec> byName = new HashMap<>();
 
   private final long table;
+  private final String tableName;
   private final FamilySet familySet;
   private final boolean limitsAge;
   private final boolean wholeMillis;
 
   /** Of a table whose newest family is among these. */
   public Schema(long table, List<FamilySpec> families) {
-    this(table, families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false);
+    this(table, "", families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false);
   }
 
   /** {@code lastFamilyId} is the highest that the table has ever used. */
   public Schema(long table, int lastFamilyId, List<FamilySpec> families, boolean wholeMillis) {
+    this(table, "", lastFamilyId, families, wholeMillis);
+  }
+
+  public Schema(
+      long table,
+      String tableName,
+      int lastFamilyId,
+      List<FamilySpec> families,
+      boolean wholeMillis) {
+    this.tableName = tableName;
     this.wholeMillis = wholeMillis;
     this.table = table;
     this.familySet = new FamilySet(lastFamilyId, families.size());
@@ -34,6 +45,11 @@ public final class Schema {
       byName.put(family.name(), family);
     }
     limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
+  }
+
+  /** Only for logs. */
+  public String tableName() {
+    return tableName;
   }
 
   /** Differs between tables, and whenever a family or a limit does. Not cheap. */

@@ -45,6 +45,46 @@ class ObservabilityTest {
   }
 
   @Test
+  void theLoadOfEachTableAndOfTheBusiestShardsIsShownUntilTheyAreDropped() {
+    PlainCluster.run(
+        cluster -> {
+          RecordedMetrics coordinator = cluster.metricsOf("coordinator");
+          cluster.create("quiet", 3);
+          var busy = cluster.create("busy", 3);
+          busy.write(RowChange.of("f0").put("f", "q", "v"));
+          for (int i = 0; i < 600; i++) {
+            assertThat(busy.get("f0")).isPresent();
+            cluster.sleep(Duration.ofMillis(20));
+          }
+          var hot = cluster.client.admin().shards("busy").getLast();
+
+          double rate = coordinator.value("refloat_table_requests_per_second", "table", "busy");
+          assertThat(rate).isBetween(30.0, 51.0);
+          assertThat(coordinator.value("refloat_table_requests_per_second", "table", "quiet"))
+              .isZero();
+          assertThat(
+                  coordinator.value(
+                      "refloat_shard_requests_per_second",
+                      "table",
+                      "busy",
+                      "shard",
+                      Long.toString(hot.id())))
+              .isEqualTo(rate);
+          assertThat(
+                  cluster.liveServers().stream()
+                      .mapToDouble(
+                          it -> cluster.metricsOf(it).value("refloat_cells_returned_total"))
+                      .sum())
+              .isEqualTo(600);
+
+          cluster.client.admin().run(OperationRequest.dropTable("busy"));
+          cluster.await(
+              "its series are gone",
+              () -> !coordinator.gaugeNames().contains("refloat_shard_requests_per_second"));
+        });
+  }
+
+  @Test
   void aCoordinatorThatIsNoLongerActiveSaysNothingOfTheCluster() {
     PlainCluster.run(
         cluster -> {

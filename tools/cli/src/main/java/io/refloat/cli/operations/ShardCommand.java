@@ -12,6 +12,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ShardSize;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code refloat shard}. */
@@ -37,10 +39,25 @@ public final class ShardCommand {
   @Command(
       name = "list",
       description = "List a table's shards. The first start and the last end are empty.",
-      footer = "refloat shard list metrics --json")
+      footer = "refloat shard list metrics --sort requests")
   static final class ListAll extends ClientCommand {
     @Parameters(paramLabel = "TABLE")
     private String table;
+
+    @Option(
+        names = "--sort",
+        paramLabel = "BY",
+        description =
+            "key, or with the highest first: requests, stored, unflushed or files. Default: key.")
+    private Order order = Order.KEY;
+
+    private enum Order {
+      KEY,
+      REQUESTS,
+      STORED,
+      UNFLUSHED,
+      FILES
+    }
 
     private record Listed(
         String start,
@@ -52,7 +69,8 @@ public final class ShardCommand {
         boolean quarantined,
         int files,
         long storedBytes,
-        long unflushedBytes) {
+        long unflushedBytes,
+        long requestsPerSecond) {
       static Listed of(ShardInfo shard, boolean quarantined, ShardSize size) {
         return new Listed(
             escape(shard.start()),
@@ -64,7 +82,18 @@ public final class ShardCommand {
             quarantined,
             size.getFiles(),
             size.getStoredBytes(),
-            size.getUnflushedBytes());
+            size.getUnflushedBytes(),
+            size.getRequestsPerSecond());
+      }
+
+      long rankBy(Order order) {
+        return switch (order) {
+          case KEY -> 0;
+          case REQUESTS -> requestsPerSecond;
+          case STORED -> storedBytes;
+          case UNFLUSHED -> unflushedBytes;
+          case FILES -> files;
+        };
       }
 
       String stateText() {
@@ -88,8 +117,11 @@ public final class ShardCommand {
                           shard,
                           quarantined.contains(shard.id()),
                           sizes.getOrDefault(shard.id(), ShardSize.getDefaultInstance())))
+              .sorted(Comparator.comparingLong(shard -> -shard.rankBy(order)))
               .toList();
-      var text = new TextTable("START", "END", "SERVER", "STATE", "FILES", "STORED", "UNFLUSHED");
+      var text =
+          new TextTable(
+              "START", "END", "SERVER", "STATE", "FILES", "STORED", "UNFLUSHED", "REQUESTS/S");
       shards.forEach(
           shard ->
               text.row(
@@ -99,7 +131,8 @@ public final class ShardCommand {
                   shard.stateText(),
                   shard.files(),
                   ByteSizes.format(shard.storedBytes()),
-                  ByteSizes.format(shard.unflushedBytes())));
+                  ByteSizes.format(shard.unflushedBytes()),
+                  shard.requestsPerSecond()));
       output().result(shards, text::toString);
     }
   }

@@ -1,0 +1,133 @@
+package io.refloat.server.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.protocol.Callers;
+import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/**
+ * Counts the cells that calls examine and return, and logs the slow calls with their callers.
+ * Thread-safe.
+ */
+public final class SlowRequestLog {
+  private static final int KEY_BYTES_SHOWN = 64;
+
+  /** An overloaded server has thousands of slow calls a second. */
+  private static final int LINES_PER_PERIOD = 10;
+
+  private static final int THRESHOLDS_PER_PERIOD = 40;
+
+  private final Environment environment;
+  private final long thresholdNanos;
+  private final Consumer<String> lines;
+  private final Metrics.Counter slow;
+  private final Metrics.Counter examined;
+  private final Metrics.Counter returned;
+
+  // Guarded by this.
+  private long periodEndNanos;
+  private int linesLeft;
+  private long mostExamined;
+
+  public SlowRequestLog(Environment environment, Duration threshold, Consumer<String> lines) {
+    this.environment = environment;
+    this.thresholdNanos = threshold.toNanos();
+    this.lines = lines;
+    periodEndNanos = environment.nanos();
+    Metrics metrics = environment.metrics();
+    slow =
+        metrics.counter(
+            "refloat_slow_requests_total", "Calls from clients that were slow enough for the log.");
+    examined =
+        metrics.counter(
+            "refloat_cells_examined_total", "Cells that gets and scans looked at, live or dead.");
+    returned =
+        metrics.counter("refloat_cells_returned_total", "Cells that gets and scans returned.");
+  }
+
+  /**
+   * For a call that this thread has just been handed. The result is to be run when it has ended.
+   */
+  Runnable begin(
+      Message request, RowOperations<?, ?> operations, LongFunction<String> tableOfShard) {
+    long arrivedNanos = environment.nanos();
+    Supplier<String> caller = Callers.identify();
+    return () -> {
+      long nanos = environment.nanos() - arrivedNanos;
+      long cells = operations.cellsExamined();
+      if (cells > 0) {
+        examined.add(cells);
+        returned.add(operations.cellsReturned());
+      }
+      if (nanos >= thresholdNanos && operations.count() > 0) {
+        slow.increment();
+        if (takeLine(cells)) {
+          long shard = operations.item(0).shardId();
+          lines.accept(
+              "Slow request from %s: %d ms for %s, in table %s, shard %d"
+                  .formatted(
+                      caller.get(),
+                      TimeUnit.NANOSECONDS.toMillis(nanos),
+                      describe(request, operations),
+                      tableOfShard.apply(shard),
+                      shard));
+        }
+      }
+    };
+  }
+
+  /**
+   * A call that did twice the work of any before it is always shown, so that its victims cannot
+   * crowd it out.
+   */
+  private synchronized boolean takeLine(long cells) {
+    long now = environment.nanos();
+    if (now - periodEndNanos >= 0) {
+      periodEndNanos = now + THRESHOLDS_PER_PERIOD * thresholdNanos;
+      linesLeft = LINES_PER_PERIOD;
+      mostExamined = 0;
+    }
+    if (linesLeft <= 0 && cells <= 2 * mostExamined) {
+      return false;
+    }
+    linesLeft--;
+    mostExamined = Math.max(mostExamined, cells);
+    return true;
+  }
+
+  private static String describe(Message request, RowOperations<?, ?> operations) {
+    String cells =
+        " (%d cells examined, %d returned)"
+            .formatted(operations.cellsExamined(), operations.cellsReturned());
+    return switch (request) {
+      case ScanRequest scan ->
+          "a page of a scan of %s to %s%s"
+              .formatted(
+                  quoted(scan.getRange().getStart()), quoted(scan.getRange().getEnd()), cells);
+      case ReadRequest read ->
+          "a get of " + rows(read.getGets(0).getRow(), operations.count()) + cells;
+      case WriteRequest write when write.getChangesCount() > 0 ->
+          "a write to " + rows(write.getChanges(0).getRow(), operations.count());
+      default -> operations.count() + " changes";
+    };
+  }
+
+  private static String rows(ByteString first, int count) {
+    return quoted(first) + (count > 1 ? " and %d more".formatted(count - 1) : "");
+  }
+
+  private static String quoted(ByteString key) {
+    ByteString shown = key.substring(0, Math.min(key.size(), KEY_BYTES_SHOWN));
+    return "'" + TextFormat.escapeBytes(shown) + (shown.size() < key.size() ? "'..." : "'");
+  }
+}

@@ -1,0 +1,103 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.shard.model.ScanSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one {@linkplain Reads#page page} of a scan. */
+final class PageReader {
+  private static final int MOVES_PER_SEEK = 8;
+
+  private final KeyRange range;
+  private final ScanSpec scan;
+  private final ReadPlan plan;
+  private final ReadScope scope;
+  private final FilterWork filtering;
+  private final KeyMatcher keys;
+  private final CellMatcher cells;
+  private final RowWalk walk;
+  private final List<ResultRow> rows = new ArrayList<>();
+  private long cellsReturned;
+
+  /** {@code range} is the scan's part of the shard. */
+  PageReader(
+      List<CellCursor> sources, KeyRange range, ScanSpec scan, ReadPlan plan, ReadScope scope) {
+    this.range = range;
+    this.scan = scan;
+    this.plan = plan;
+    this.scope = scope;
+    filtering = new FilterWork(scope);
+    keys = new KeyMatcher(scan.keys(), filtering);
+    cells = new CellMatcher(plan.filters(), filtering);
+    if (scan.reversed()) {
+      walk = new RowWalk.Reverse(sources, range, scope);
+    } else {
+      plan.narrow(sources); // in reverse, each row would skip the same blocks again
+      walk = new RowWalk.Forward(sources, range);
+    }
+  }
+
+  Page read(Sequence visible, long maxMoves) {
+    Page page = fill(visible, filtering.moves(), maxMoves);
+    scope.noteCells(walk.moves(), cellsReturned);
+    return page;
+  }
+
+  /** The moves spent on compiling do not count, or a page might end before its first row. */
+  private Page fill(Sequence visible, long compiling, long maxMoves) {
+    StoredCell start = StoredCell.beforeRow(range.start());
+    long bytes = 0;
+    StoredCell cell;
+    while ((cell = walk.nextRow()) != null) {
+      boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
+      if (full || walk.moves() + filtering.moves() - compiling >= maxMoves) {
+        return new Page(rows, walk.resumeWith(cell.copyRow()));
+      }
+      if (!keys.acceptsRowOf(cell)) {
+        scope.noteMoves(MOVES_PER_SEEK);
+        walk.seekWanted(keys);
+        continue;
+      }
+      var reader = new RowReader(walk.cursor(), plan, cells, cell, scan.maxBytes(), scope);
+      if (scan.after() != null && cell.hasRowOf(start)) {
+        reader.resume(scan.after());
+      }
+      ResultRow row = reader.read();
+      if (reader.hasChanged()) {
+        return Page.ROW_CHANGED;
+      }
+      if (!row.cells().isEmpty()) {
+        bytes += reader.bytes();
+        boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
+        if (!fits) {
+          return new Page(rows, walk.resumeWith(row.key()));
+        }
+        rows.add(row);
+        cellsReturned += row.cells().size();
+        if (row.more()) {
+          return new Page(rows, row.key(), reader.cutAt(visible), false);
+        }
+      }
+    }
+    return new Page(rows, beyondShard());
+  }
+
+  /** Where the scan goes on once it has seen its part of this shard; null if nowhere. */
+  private byte @Nullable [] beyondShard() {
+    if (scan.reversed()) {
+      byte[] end = keys.endBelow(range.start());
+      return end != null && Arrays.compareUnsigned(end, scan.range().start()) > 0 ? end : null;
+    }
+    byte[] start = range.end().length == 0 ? null : keys.firstFrom(range.end());
+    return start != null && scan.range().contains(start) ? start : null;
+  }
+}
