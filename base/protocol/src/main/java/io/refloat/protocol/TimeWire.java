@@ -28,11 +28,6 @@ public final class TimeWire {
     return host + " in " + rack;
   }
 
-  /** Of two names that {@link #machine} gave. A host's name has no spaces. */
-  public static boolean areInOneRack(String machine, String other) {
-    return machine.substring(machine.indexOf(' ')).equals(other.substring(other.indexOf(' ')));
-  }
-
   /** Asks a server or coordinator for its clocks. The reading is named by the address. */
   public static CompletableFuture<ClockReading> ask(
       Network network,

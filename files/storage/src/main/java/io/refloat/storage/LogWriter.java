@@ -35,16 +35,13 @@ public interface LogWriter extends AutoCloseable {
     return CompletableFuture.completedFuture(false);
   }
 
-  /** Whether {@link #readClocks} ever gives any. */
+  /** Whether {@link #clocks} ever gives any. */
   default boolean showsClocks() {
     return false;
   }
 
-  /**
-   * Asks the nodes that hold the end of the log for their clocks. Empty if they show none, or the
-   * writer is between two sets of nodes. Never blocks.
-   */
-  default List<CompletableFuture<ClockReading>> readClocks() {
+  /** Those of the nodes that hold the end of the log, or held it last. Never blocks. */
+  default List<NodeClock> clocks() {
     return List.of();
   }
 

@@ -151,10 +151,10 @@ final class Incarnation {
             new WriteHandler(shards, host, upkeep, lease, number),
             new ReadHandler(shards, lease),
             new StorageClockCheck(
-                log,
+                log, settings.identity().rack(),
                 settings.identity().machine(),
                 process.witnesses()::heardStorage,
-                settings.timeouts().lag(),
+                settings.timeouts(),
                 afterTurn,
                 process.environment()));
     probe = new StorageProbe(process.storage(), lifetime.environment());

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.storage.NodeClock;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SerialTask;
@@ -67,6 +68,8 @@ final class ReplicatedLogWriter implements LogWriter {
   /** Null once it has been left: the writer seals it then, and no fence need ask its copies. */
   private volatile @Nullable OpenSegment lastAcknowledgedIn;
 
+  private volatile List<NodeClock> clocks = List.of();
+
   // The step's own.
   private @Nullable CopyStreams current;
   private @Nullable Claim claim;
@@ -122,11 +125,8 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   @Override
-  public List<CompletableFuture<ClockReading>> readClocks() {
-    OpenSegment segment = lastAcknowledgedIn;
-    return segment == null
-        ? List.of()
-        : segment.grants().stream().map(grant -> confirm(segment, grant)).toList();
+  public List<NodeClock> clocks() {
+    return clocks;
   }
 
   private CompletableFuture<ClockReading> confirm(OpenSegment segment, OpenSegment.Grant grant) {
@@ -335,6 +335,7 @@ final class ReplicatedLogWriter implements LogWriter {
     }
     leave();
     culprits = List.of();
+    clocks = spare.grants().stream().map(it -> new NodeClock(it.node().rack(), () -> confirm(spare, it))).toList();
     current = new CopyStreams(nodes, spare, steps::schedule);
     keeper.wake();
   }

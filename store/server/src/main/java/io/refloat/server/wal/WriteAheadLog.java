@@ -1,5 +1,6 @@
 package io.refloat.server.wal;
 
+import io.refloat.storage.NodeClock;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.SerialTask;
@@ -151,8 +152,8 @@ public final class WriteAheadLog {
     return writer.showsClocks();
   }
 
-  List<CompletableFuture<ClockReading>> readClocks() {
-    return writer.readClocks();
+  List<NodeClock> clocks() {
+    return writer.clocks();
   }
 
   /** No edit added after this call goes before the result. */

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.storage.NodeClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Timeouts;
@@ -55,7 +56,7 @@ final class StorageClocks {
       @Override
       public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
         CompletableFuture<?>[] shown =
-            readClocks().stream()
+            read(writer, 3).stream()
                 .map(it -> it.thenAccept(clocks))
                 .toArray(CompletableFuture<?>[]::new);
         return log.confirmUnfenced(clocks)
@@ -69,8 +70,8 @@ final class StorageClocks {
       }
 
       @Override
-      public List<CompletableFuture<ClockReading>> readClocks() {
-        return read(writer, 3);
+      public List<NodeClock> clocks() {
+        return hosts.stream().limit(3).map(it -> new NodeClock(rack, () -> read(writer, it))).toList();
       }
 
       @Override
