@@ -50,6 +50,9 @@ record ReadSet(
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(ReadPath contents, LongSupplier through) {
     ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
+      if (lead == null && change.isBlind()) {
+        return new ReadSet(expiry, List.of(), List.of(), List.of(), NOT_SEARCHED);
+      }
       List<ResultCell> newest = newest(change, expiry, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {

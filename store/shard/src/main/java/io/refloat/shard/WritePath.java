@@ -228,7 +228,7 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp()
+    if (id.stamp() > MAX_STAMP_LEAD && id.stamp()
         > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.dedupHorizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
@@ -252,9 +252,10 @@ final class WritePath {
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     Outcome.Decided outcome = builder.outcome();
     append(bytes, new EditHeader(change.id(), outcome, timestamp));
-    if (putsExpiredCells) {
-      var _ = horizons.tryToCover(expiry); // an increment may have passed over one of them
+    if (!putsExpiredCells) {
+      return lastEdit;
     }
+    var _ = horizons.tryToCover(expiry); // an increment may have passed over one of them
     return onceDurable(outcome);
   }
 

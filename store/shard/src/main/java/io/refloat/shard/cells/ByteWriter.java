@@ -55,12 +55,12 @@ public final class ByteWriter {
   }
 
   public void writeVarLong(long value) {
+    int at = extend(value >>> 7 == 0 ? 1 : varLongBytes(value));
     long rest = value;
-    while (rest >>> 7 != 0) {
-      writeByte((int) rest | 0x80);
-      rest >>>= 7;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      bytes[at++] = (byte) (rest | 0x80);
     }
-    writeByte((int) rest);
+    bytes[at] = (byte) rest;
   }
 
   /** Writes a number that is near zero, on either side, in few bytes. */

@@ -17,10 +17,10 @@ final class ClientOutcomes {
   static final int OVERHEAD_BYTES = 160;
 
   /**
-   * Each pack holds numbers from its key up to the next pack's. A client's backlog arrives in any
-   * order, and packs that overlapped would all have to be searched for each of its changes.
+   * In order. Each pack holds numbers from its start up to the next pack's. A client's backlog
+   * arrives in any order, and packs that overlapped would all have to be searched for each change.
    */
-  private final NavigableMap<Long, OutcomePack> packs = new TreeMap<>();
+  private final ArrayList<OutcomePack> packs = new ArrayList<>(1);
 
   private long finishedBelow;
 
@@ -33,8 +33,26 @@ final class ClientOutcomes {
   private long heapBytes = OVERHEAD_BYTES;
 
   Outcome.@Nullable Decided find(long number) {
-    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
-    return holder == null ? null : holder.getValue().find(number);
+    int holder = holderOf(number);
+    return holder < 0 ? null : packs.get(holder).find(number);
+  }
+
+  /** The last pack that starts no later, or -1. Usually that is the last of all. */
+  private int holderOf(long number) {
+    int high = packs.size();
+    if (high == 0 || packs.get(high - 1).start() <= number) {
+      return high - 1;
+    }
+    int low = 0;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (packs.get(middle).start() <= number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
   }
 
   /** An outcome that is known already is kept once, with the higher of its stamps. */
@@ -43,12 +61,12 @@ final class ClientOutcomes {
       throw new CorruptDataException("a change has a negative number");
     }
     noteStamp(stamp);
-    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
-    if (holder != null && holder.getValue().find(number) != null) {
-      holder.getValue().raiseStamp(stamp);
+    int holder = holderOf(number);
+    if (holder >= 0 && packs.get(holder).find(number) != null) {
+      packs.get(holder).raiseStamp(stamp);
       return;
     }
-    OutcomePack pack = packWithRoomFor(number);
+    OutcomePack pack = packWithRoomFor(number, holder);
     heapBytes -= pack.heapBytes();
     pack.add(number, stamp, outcome);
     heapBytes += pack.heapBytes();
@@ -68,24 +86,23 @@ final class ClientOutcomes {
     return Math.max(heardAt - highestStamp, 0);
   }
 
-  private OutcomePack packWithRoomFor(long number) {
-    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
-    if (holder == null) {
-      return beginPack(0);
+  private OutcomePack packWithRoomFor(long number, int holder) {
+    if (holder < 0) {
+      return beginPack(0, 0);
     }
-    OutcomePack pack = holder.getValue();
+    OutcomePack pack = packs.get(holder);
     if (!pack.isFull()) {
       return pack;
     }
-    if (number > pack.highest() && holder.getKey().equals(packs.lastKey())) {
-      return beginPack(number);
+    if (number > pack.highest() && holder == packs.size() - 1) {
+      return beginPack(holder + 1, number);
     }
-    halve(holder.getKey(), pack, number);
-    return packs.floorEntry(number).getValue();
+    halve(holder, pack, number);
+    return packs.get(holderOf(number));
   }
 
   /** Cuts a pack at the middle of its numbers, counting one that is about to join them. */
-  private void halve(long key, OutcomePack pack, long coming) {
+  private void halve(int index, OutcomePack pack, long coming) {
     var entries = new ArrayList<OutcomePack.Entry>();
     pack.forEach(entries::add);
     long middle =
@@ -94,19 +111,19 @@ final class ClientOutcomes {
             .sorted()
             .toArray()[(entries.size() + 1) / 2];
     heapBytes -= pack.heapBytes();
-    var lower = new OutcomePack();
-    var upper = new OutcomePack();
+    var lower = new OutcomePack(pack.start());
+    var upper = new OutcomePack(middle);
     for (OutcomePack.Entry entry : entries) {
       (entry.number() < middle ? lower : upper).add(entry.number(), entry.stamp(), entry.outcome());
     }
-    packs.put(key, lower);
-    packs.put(middle, upper);
+    packs.set(index, lower);
+    packs.add(index + 1, upper);
     heapBytes += lower.heapBytes() + upper.heapBytes();
   }
 
-  private OutcomePack beginPack(long key) {
-    var pack = new OutcomePack();
-    packs.put(key, pack);
+  private OutcomePack beginPack(int index, long start) {
+    var pack = new OutcomePack(start);
+    packs.add(index, pack);
     heapBytes += pack.heapBytes();
     return pack;
   }
@@ -114,21 +131,27 @@ final class ClientOutcomes {
   /** Drops what the client will never ask about again. */
   void finishBelow(long number) {
     finishedBelow = Math.max(finishedBelow, number);
-    while (!packs.isEmpty() && packs.firstEntry().getValue().highest() < finishedBelow) {
-      heapBytes -= packs.pollFirstEntry().getValue().heapBytes();
+    int finished = 0;
+    while (finished < packs.size() && packs.get(finished).highest() < finishedBelow) {
+      heapBytes -= packs.get(finished++).heapBytes();
+    }
+    if (finished == packs.size()) {
+      packs.clear();
+    } else if (finished > 0) {
+      packs.subList(0, finished).clear();
     }
   }
 
   /** Drops the packs with no stamp above {@code stamp}, and returns their highest, or -1. */
   long forgetThrough(long stamp) {
     long highestDropped = -1;
-    for (OutcomePack pack : packs.values()) {
+    for (OutcomePack pack : packs) {
       if (pack.highestStamp() <= stamp) {
         highestDropped = Math.max(highestDropped, pack.highestStamp());
         heapBytes -= pack.heapBytes();
       }
     }
-    packs.values().removeIf(pack -> pack.highestStamp() <= stamp);
+    packs.removeIf(pack -> pack.highestStamp() <= stamp);
     return highestDropped;
   }
 
@@ -136,7 +159,7 @@ final class ClientOutcomes {
     out.writeVarLong(finishedBelow);
     out.writeSigned(highestStamp);
     out.writeVarLong(packs.size());
-    packs.values().forEach(pack -> pack.writeTo(out));
+    packs.forEach(pack -> pack.writeTo(out));
   }
 
   /**
@@ -153,7 +176,7 @@ final class ClientOutcomes {
   }
 
   Collection<OutcomePack> packs() {
-    return packs.values();
+    return packs;
   }
 
   long finishedBelow() {

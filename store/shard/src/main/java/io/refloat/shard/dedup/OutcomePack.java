@@ -19,6 +19,7 @@ final class OutcomePack {
   private static final int QUICKLY_SEARCHED_BYTES = 32;
   private static final int FILTER_WORDS = 32;
 
+  private final long start;
   private final ByteWriter packed = new ByteWriter(16);
   private long last;
   private long lowest = Long.MAX_VALUE;
@@ -31,6 +32,15 @@ final class OutcomePack {
    * pack.
    */
   private long @Nullable [] filter;
+
+  /** For numbers from {@code start} on. */
+  OutcomePack(long start) {
+    this.start = start;
+  }
+
+  long start() {
+    return start;
+  }
 
   void add(long number, long stamp, Outcome.Decided outcome) {
     packed.writeSigned(number - last);

@@ -32,20 +32,23 @@ import org.jspecify.annotations.Nullable;
  * the puts before it, and an increment becomes a put.
  */
 public final class EditBuilder {
+  private static final Outcome.Applied APPLIED = new Outcome.Applied(List.of());
+
   private final Change change;
   private final Schema schema;
   private final Expiry expiry;
   private final long pickedTimestamp;
-  private final NavigableSet<NewCell> cells = new TreeSet<>(NewCell.ORDER);
+  private final boolean readsItsRow;
+  private final NavigableSet<NewCell> cells = new TreeSet<>();
 
   /** The newest stored version of the columns that the change reads, until it deletes them. */
-  private final NavigableSet<NewCell> stored = new TreeSet<>(NewCell.ORDER);
+  private final NavigableSet<NewCell> stored = new TreeSet<>();
 
   /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
-  private final NavigableSet<NewCell> pickedBefore = new TreeSet<>(NewCell.ORDER);
+  private final NavigableSet<NewCell> pickedBefore = new TreeSet<>();
 
   /** The versions that a put in place may replace, as the mutations so far have left them. */
-  private final NavigableSet<NewCell> replaceable = new TreeSet<>(NewCell.ORDER);
+  private final NavigableSet<NewCell> replaceable = new TreeSet<>();
 
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
@@ -85,6 +88,7 @@ public final class EditBuilder {
     this.change = change;
     this.schema = expiry.schema();
     this.expiry = expiry;
+    this.readsItsRow = !change.isBlind();
     this.pickedTimestamp = schema.roundedDown(pickedTimestamp);
     for (ResultCell cell : newest) {
       stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
@@ -179,7 +183,10 @@ public final class EditBuilder {
     if (!met) {
       return new Outcome.ConditionNotMet();
     }
-    return allCounters ? new Outcome.Applied(List.copyOf(counters)) : new Outcome.NotACounter();
+    if (!allCounters) {
+      return new Outcome.NotACounter();
+    }
+    return counters.isEmpty() ? APPLIED : new Outcome.Applied(List.copyOf(counters));
   }
 
   private boolean isMet(Condition condition, List<ResultCell> selected) {
@@ -251,10 +258,17 @@ public final class EditBuilder {
   }
 
   private void replace(NewCell cell) {
-    cells.remove(cell);
-    cells.add(cell);
-    replaceable.remove(cell);
-    replaceable.add(cell);
+    replaceIn(cells, cell);
+    if (readsItsRow) {
+      replaceIn(replaceable, cell);
+    }
+  }
+
+  private static void replaceIn(NavigableSet<NewCell> set, NewCell cell) {
+    if (!set.add(cell)) {
+      set.remove(cell);
+      set.add(cell);
+    }
   }
 
   /** The column's newest version, as the mutations so far have left it. */

@@ -55,6 +55,15 @@ public final class EditScanner {
 
   /** Moves to the next edit, if there is one. A damaged one is a {@link CorruptDataException}. */
   public boolean next() {
+    return next(true);
+  }
+
+  /** The same for an edit that this process has just made. */
+  public boolean nextUnchecked() {
+    return next(false);
+  }
+
+  private boolean next(boolean checks) {
     if (edits.remaining() == 0) {
       return false;
     }
@@ -62,9 +71,7 @@ public final class EditScanner {
     int size = edits.readVarInt();
     int checksum = edits.readInt();
     bodyFrom = edits.skip(size);
-    crc.reset();
-    crc.update(array(), bodyFrom, size);
-    if ((int) crc.getValue() != checksum) {
+    if (checks && checksumOfBody(size) != checksum) {
       throw new CorruptDataException("an edit fails its checksum");
     }
     body.moveTo(bodyFrom, bodyFrom + size);
@@ -79,6 +86,12 @@ public final class EditScanner {
     counter = body.readVarLong();
     receiptFrom = body.position();
     return true;
+  }
+
+  private int checksumOfBody(int size) {
+    crc.reset();
+    crc.update(array(), bodyFrom, size);
+    return (int) crc.getValue();
   }
 
   public long epoch() {

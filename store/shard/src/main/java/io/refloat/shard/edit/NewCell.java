@@ -13,13 +13,7 @@ record NewCell(
     long timestamp,
     boolean picked,
     int limitsVersion,
-    byte[] value) {
-  static final Comparator<NewCell> ORDER =
-      Comparator.comparingInt(NewCell::family)
-          .thenComparing(NewCell::qualifier, Arrays::compareUnsigned)
-          .thenComparing(NewCell::kind)
-          .thenComparingLong(cell -> -cell.timestamp);
-
+    byte[] value) implements Comparable<NewCell> {
   private static final byte[] NOTHING = {};
 
   static final NewCell DELETE_ROW =
@@ -31,6 +25,14 @@ record NewCell(
 
   static NewCell deleteColumn(int family, byte[] qualifier) {
     return new NewCell(CellType.DELETE_COLUMN, family, qualifier, 0, false, 0, NOTHING);
+  }
+
+  @Override
+  public int compareTo(NewCell other) {
+    int order = Integer.compare(family, other.family);
+    order = order != 0 ? order : Arrays.compareUnsigned(qualifier, other.qualifier);
+    order = order != 0 ? order : kind.compareTo(other.kind);
+    return order != 0 ? order : Long.compare(other.timestamp, timestamp);
   }
 
   /** Whether {@code other} lies in this tombstone's scope. */

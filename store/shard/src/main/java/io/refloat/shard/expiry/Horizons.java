@@ -63,7 +63,12 @@ public record Horizons(List<Horizon> all) {
   }
 
   public Horizons only(Predicate<Horizon> wanted) {
-    return isEmpty() ? this : new Horizons(all.stream().filter(wanted).toList());
+    for (int i = 0; i < all.size(); i++) {
+      if (wanted.test(all.get(i))) {
+        return new Horizons(all.stream().filter(wanted).toList());
+      }
+    }
+    return NONE; // as every request finds, unless the time has gone back
   }
 
   public Horizons within(KeyRange range) {

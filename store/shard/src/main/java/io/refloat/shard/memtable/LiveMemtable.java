@@ -40,7 +40,7 @@ public final class LiveMemtable implements Memtable {
   /** Adds an encoded edit, whose counter is higher than any before. */
   public void add(byte[] edit) {
     var scanner = new EditScanner(arena.add(edit));
-    scanner.next();
+    scanner.nextUnchecked();
     scanner.read(insertCell);
     lastCounter = scanner.counter();
     heapBytes = arena.heapBytes() + cells * INDEX_BYTES_PER_CELL;

@@ -24,6 +24,21 @@ public record Change(
     this(id, row, condition, mutations, false, FamilySet.NONE, 0);
   }
 
+  /** Whether it does the same whatever its row holds. */
+  public boolean isBlind() {
+    for (int i = 0; i < mutations.size(); i++) {
+      Mutation it = mutations.get(i);
+      if (!(it instanceof Mutation.Put
+          || it instanceof Mutation.PutRounded
+          || it instanceof Mutation.DeleteColumn
+          || it instanceof Mutation.DeleteFamily
+          || it instanceof Mutation.DeleteRow)) {
+        return false;
+      }
+    }
+    return condition == null;
+  }
+
   /** Whether any of its puts leaves the timestamp to the shard. */
   public boolean needsPickedTimestamp() {
     return mutations.stream()
