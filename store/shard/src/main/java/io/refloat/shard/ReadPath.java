@@ -1,5 +1,7 @@
 package io.refloat.shard;
 
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.ResultCell;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
@@ -184,6 +186,31 @@ final class ReadPath {
       held = current();
     }
     return held;
+  }
+
+  /**
+   * The newest version of each of the {@code columns} of a plan, if the live table alone shows which
+   * they are, and otherwise null. Its edits are the latest, so no tombstone elsewhere hides them.
+   */
+  @Nullable List<ResultCell> newestInLiveTable(
+      long through, byte[] row, ReadPlan plan, int columns, ReadScope scope) {
+    ReadView view = current();
+    ResultRow found =
+        Reads.row(
+            List.of(view.live().cursor(through)),
+            StoredCell.beforeRow(row),
+            plan,
+            ReadScope.MOST_BRIEF_BYTES,
+            scope);
+    waste.add(scope.takeDeadCells());
+    if (found.more() || found.cells().size() != columns) {
+      return null;
+    }
+    long lowest = Long.MAX_VALUE;
+    for (ResultCell cell : found.cells()) {
+      lowest = Math.min(lowest, cell.timestampMicros());
+    }
+    return view.isAboveAllButTheLiveTable(lowest) ? found.cells() : null;
   }
 
   ResultRow row(

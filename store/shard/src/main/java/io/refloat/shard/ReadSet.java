@@ -49,11 +49,16 @@ record ReadSet(
 
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(ReadPath contents, LongSupplier through) {
+    /** Under the shard's lock, so that the live table stays the same. */
     ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
       if (lead == null && change.isBlind()) {
         return new ReadSet(expiry, List.of(), List.of(), List.of(), NOT_SEARCHED);
       }
-      List<ResultCell> newest = newest(change, expiry, scope);
+      return read(change, expiry, lead, true, scope);
+    }
+
+    private ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, boolean isLocked, ReadScope scope) {
+      List<ResultCell> newest = newest(change, expiry, isLocked, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
         var plan = new ReadPlan(condition.selection(), expiry);
@@ -82,7 +87,7 @@ record ReadSet(
         ResultRow row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         FirstCells first = FirstCells.of(row.cells(), selection);
         if (!row.more() || (first.full() && first.cells().size() < row.cells().size())) {
-          List<ResultCell> newest = newest(change, expiry, scope);
+          List<ResultCell> newest = newest(change, expiry, false, scope);
           var read =
               new ReadSet(
                   expiry,
@@ -94,7 +99,7 @@ record ReadSet(
         }
         scope.dropResult();
       }
-      ReadSet read = read(change, expiry, lead, scope);
+      ReadSet read = read(change, expiry, lead, false, scope);
       FirstCells first = FirstCells.of(read.selected(), selection);
       return new Early(read, selection, first.full(), first.fullFamilies());
     }
@@ -115,12 +120,20 @@ record ReadSet(
               .reduce(lead.fromMicros() - 1, Math::max);
     }
 
-    private List<ResultCell> newest(Change change, Expiry expiry, ReadScope scope) {
+    private List<ResultCell> newest(Change change, Expiry expiry, boolean isLocked, ReadScope scope) {
       List<Column> columns = EditBuilder.columnsRead(change);
       if (columns.isEmpty()) {
         return List.of();
       }
       var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), expiry);
+      if (isLocked) {
+        List<ResultCell> live =
+            contents.newestInLiveTable(through.getAsLong(), change.row(), plan, columns.size(), scope);
+        if (live != null) {
+          return live;
+        }
+        scope.dropResult();
+      }
       return cells(change, plan, scope, "the cells to increment are too large to be counters");
     }
 

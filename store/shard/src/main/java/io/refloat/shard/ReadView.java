@@ -84,6 +84,24 @@ record ReadView(
     return cursors;
   }
 
+  /** Whether it is known that no put outside the live table has this timestamp or a higher one. */
+  boolean isAboveAllButTheLiveTable(long timestamp) {
+    if (!unflushed.frozen().isEmpty() || !inherited.tables().isEmpty()) {
+      return false;
+    }
+    for (SortedRun run : unflushed.runs()) {
+      if (run.cells().highestPutTimestamp() >= timestamp) {
+        return false;
+      }
+    }
+    for (SortedFile file : stored()) {
+      if (file.highestPutTimestamp() >= timestamp) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   long heapBytes() {
     return live.heapBytes() + unflushed.heapBytes() + inherited.heapBytes();
   }

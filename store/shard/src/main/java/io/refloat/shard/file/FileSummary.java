@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import java.util.Collections;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.CellBounds;
@@ -30,6 +31,10 @@ public record FileSummary(
 
   /** {@code newerVersions} counts those of its column in the same file. */
   public record SampledPut(int family, long timestamp, int limitsVersion, int newerVersions) {}
+
+  long highestPutTimestamp() {
+    return highestTimestamps.isEmpty() ? -1 : Collections.max(highestTimestamps.values());
+  }
 
   CellBounds bounds() {
     return tombstones.total() > 0

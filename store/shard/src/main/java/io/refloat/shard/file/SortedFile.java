@@ -27,6 +27,7 @@ public final class SortedFile {
   private final byte @Nullable [] summary;
 
   private final CellBounds bounds;
+  private final long highestPutTimestamp;
 
   /** Blocks that are kept here rather than in the cache. Filled only while the file is opened. */
   private final List<Held> held = new ArrayList<>();
@@ -51,7 +52,9 @@ public final class SortedFile {
     this.cache = cache;
     this.footer = footer;
     this.summary = summary;
-    bounds = summary == null ? CellBounds.UNKNOWN : FileSummary.decode(summary).bounds();
+    FileSummary decoded = summary == null ? null : FileSummary.decode(summary);
+    bounds = decoded == null ? CellBounds.UNKNOWN : decoded.bounds();
+    highestPutTimestamp = decoded == null ? Long.MAX_VALUE : decoded.highestPutTimestamp();
   }
 
   private static SortedFile open(FileRef ref, FileBytes reader, BlockCache cache, ReadAhead tail) {
@@ -157,6 +160,11 @@ public final class SortedFile {
   /** Of the whole file, whatever part the shard refers to. Null if it is too old to have one. */
   public @Nullable FileSummary summary() {
     return summary == null ? null : FileSummary.decode(summary);
+  }
+
+  /** No put here has a higher timestamp. Unlike {@link #bounds}, it says nothing of tombstones. */
+  public long highestPutTimestamp() {
+    return highestPutTimestamp;
   }
 
   public CellBounds bounds() {
