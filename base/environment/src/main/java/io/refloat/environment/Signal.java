@@ -13,12 +13,20 @@ public final class Signal {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean raised = new AtomicBoolean();
 
+  /** By somebody other than an alarm. */
+  private final AtomicBoolean called = new AtomicBoolean();
+
   public Signal(Environment environment) {
     this.environment = environment;
   }
 
   /** Wakes the worker. Never blocks. */
   public void raise() {
+    called.set(true);
+    wake();
+  }
+
+  private void wake() {
     if (!raised.getAndSet(true)) {
       wakeUps.release();
     }
@@ -31,17 +39,20 @@ public final class Signal {
     raised.getAndSet(false);
   }
 
-  /** Waits until the signal is raised, or {@code timeout} has passed. */
-  public void await(Duration timeout) throws InterruptedException {
+  /**
+   * Waits until the signal is raised, or {@code timeout} has passed. Says whether it was raised.
+   */
+  public boolean await(Duration timeout) throws InterruptedException {
     if (raised.get()) {
       await();
-      return;
+      return called.getAndSet(false);
     }
-    Environment.Alarm alarm = environment.after(timeout, this::raise);
+    Environment.Alarm alarm = environment.after(timeout, this::wake);
     try {
       await();
     } finally {
       alarm.cancel();
     }
+    return called.getAndSet(false);
   }
 }

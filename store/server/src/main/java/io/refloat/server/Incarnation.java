@@ -151,7 +151,8 @@ final class Incarnation {
             new WriteHandler(shards, host, upkeep, lease, number),
             new ReadHandler(shards, lease),
             new StorageClockCheck(
-                log, settings.identity().rack(),
+                log,
+                settings.identity().rack(),
                 settings.identity().machine(),
                 process.witnesses()::heardStorage,
                 settings.timeouts(),

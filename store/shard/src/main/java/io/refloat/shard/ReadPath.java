@@ -1,17 +1,17 @@
 package io.refloat.shard;
 
-import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.model.ResultCell;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
 import io.refloat.shard.PinnedMemtables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.WastedReads;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
@@ -189,8 +189,9 @@ final class ReadPath {
   }
 
   /**
-   * The newest version of each of the {@code columns} of a plan, if the live table alone shows which
-   * they are, and otherwise null. Its edits are the latest, so no tombstone elsewhere hides them.
+   * The newest version of each of the {@code columns} of a plan, if the live table alone shows
+   * which they are, and otherwise null. Its edits are the latest, so no tombstone elsewhere hides
+   * them.
    */
   @Nullable List<ResultCell> newestInLiveTable(
       long through, byte[] row, ReadPlan plan, int columns, ReadScope scope) {

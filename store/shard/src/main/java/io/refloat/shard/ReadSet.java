@@ -57,7 +57,8 @@ record ReadSet(
       return read(change, expiry, lead, true, scope);
     }
 
-    private ReadSet read(Change change, Expiry expiry, @Nullable Lead lead, boolean isLocked, ReadScope scope) {
+    private ReadSet read(
+        Change change, Expiry expiry, @Nullable Lead lead, boolean isLocked, ReadScope scope) {
       List<ResultCell> newest = newest(change, expiry, isLocked, scope);
       List<ResultCell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
@@ -120,7 +121,8 @@ record ReadSet(
               .reduce(lead.fromMicros() - 1, Math::max);
     }
 
-    private List<ResultCell> newest(Change change, Expiry expiry, boolean isLocked, ReadScope scope) {
+    private List<ResultCell> newest(
+        Change change, Expiry expiry, boolean isLocked, ReadScope scope) {
       List<Column> columns = EditBuilder.columnsRead(change);
       if (columns.isEmpty()) {
         return List.of();
@@ -128,7 +130,8 @@ record ReadSet(
       var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), expiry);
       if (isLocked) {
         List<ResultCell> live =
-            contents.newestInLiveTable(through.getAsLong(), change.row(), plan, columns.size(), scope);
+            contents.newestInLiveTable(
+                through.getAsLong(), change.row(), plan, columns.size(), scope);
         if (live != null) {
           return live;
         }

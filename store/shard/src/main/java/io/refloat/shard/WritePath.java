@@ -228,8 +228,9 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp() > MAX_STAMP_LEAD && id.stamp()
-        > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.dedupHorizon() + 1)) {
+    if (id.stamp() > MAX_STAMP_LEAD
+        && id.stamp()
+            > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.dedupHorizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
     if (!range.contains(change.row())) {

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.storage.NodeClock;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SerialTask;
@@ -12,6 +11,7 @@ import io.refloat.protocol.files.ConfirmReply;
 import io.refloat.protocol.files.ConfirmRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.NodeClock;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.nio.ByteBuffer;
@@ -335,7 +335,10 @@ final class ReplicatedLogWriter implements LogWriter {
     }
     leave();
     culprits = List.of();
-    clocks = spare.grants().stream().map(it -> new NodeClock(it.node().rack(), () -> confirm(spare, it))).toList();
+    clocks =
+        spare.grants().stream()
+            .map(it -> new NodeClock(it.node().rack(), () -> confirm(spare, it)))
+            .toList();
     current = new CopyStreams(nodes, spare, steps::schedule);
     keeper.wake();
   }

@@ -57,8 +57,11 @@ final class CompactionScheduler {
     paidUntilNanos = environment.nanos();
   }
 
-  /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
-  void startDue(List<ShardSample> sights, boolean requestsWait) {
+  /**
+   * One that is behind goes before requests, since it makes them cheaper. The others go after. Says
+   * whether any is due.
+   */
+  boolean startDue(List<ShardSample> sights, boolean requestsWait) {
     periodic.markDue(sights, clock.agreed().micros());
     List<ShardSample> due =
         sights.stream()
@@ -74,6 +77,7 @@ final class CompactionScheduler {
             sight.hosted(), AT_ONCE, () -> sight.hosted().compact(sight.shard(), this::pace));
       }
     }
+    return !due.isEmpty();
   }
 
   private void setRate(List<ShardSample> due) {

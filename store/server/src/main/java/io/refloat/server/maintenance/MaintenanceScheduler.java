@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.refloat.environment.Backoff;
+import io.refloat.environment.TimeSteps;
 import io.refloat.server.hosting.FlushTracker;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
@@ -26,9 +27,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Looks over the shards several times a second, and starts the flushes and compactions due. */
+/** Looks over the shards one to ten times a second, and starts the flushes and compactions due. */
 public final class MaintenanceScheduler {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final int MOST_TICKS_BETWEEN_LOOKS = 10;
+
+  /** So many looks are taken while the log grows by the least that calls for a flush. */
+  private static final int LOOKS_FOR_A_THRESHOLD = 32;
 
   /** A backlog comes and goes between looks, so it is over only when this many have seen none. */
   private static final int QUIET_LOOKS = 10;
@@ -77,6 +82,10 @@ public final class MaintenanceScheduler {
   private volatile long neededLogOffset;
   private volatile Set<Long> heavyInMemory = Set.of();
   private volatile Set<Long> heavyInLog = Set.of();
+  private int ticksSinceLook;
+  private long logOffsetAtLook;
+  private TimeSteps stepsAtLook = TimeSteps.NONE;
+  private boolean hasWorkLeft;
   private long nextBequestNanos;
   private long backlogEndsNanos;
   private int quietLooks = QUIET_LOOKS;
@@ -140,27 +149,55 @@ public final class MaintenanceScheduler {
   }
 
   private void lookUntilOver() throws InterruptedException {
+    boolean wasCalled = true;
     while (!host.lifetime().isOver()) {
-      memory.measure();
-      neededLogOffset = shards.oldestNeededIn(host.log()).offset();
-      List<ShardSample> sights = look();
       boolean recovering = shards.all().stream().anyMatch(HostedShard::isInheriting);
       scheduler.yieldToRecovery(recovering);
       boolean busy = isBusy(isCatchingUp(recovering) || scheduler.hasBacklog());
-      findHeavyTables(sights);
-      flushAwaited(sights);
-      flushLargest(sights);
-      flushOverdue(sights, busy);
-      flushABequest(sights, busy);
-      if (!isExhausted()) {
-        compactions.startDue(sights, busy);
+      if (wasCalled || recovering || isLookDue()) {
+        ticksSinceLook = 0;
+        logOffsetAtLook = host.log().end().offset();
+        stepsAtLook = host.clock().steps();
+        lookOverShards(busy);
       }
-      sights.forEach(sight -> sight.shard().reportCompactions());
-      sights.forEach(sight -> sight.shard().watchTime());
-      retryBudget.enforce(sights.stream().map(ShardSample::shard).toList());
-      sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
-      host.flushWanted().await(LOOK_EVERY);
+      wasCalled = host.flushWanted().await(TICK);
     }
+  }
+
+  /** A look at hundreds of shards is dear, and finds nothing new unless one of these holds. */
+  private boolean isLookDue() {
+    long leastThreshold =
+        Math.min(
+            thresholds.shardBytes(), Math.min(thresholds.memoryBytes(), thresholds.logBytes()));
+    long logOffset = host.log().end().offset();
+    return ++ticksSinceLook >= MOST_TICKS_BETWEEN_LOOKS
+        || logOffset - logOffsetAtLook >= leastThreshold / LOOKS_FOR_A_THRESHOLD
+        || logOffset - neededLogOffset > thresholds.logBytes()
+        || memory.tableBytes() > thresholds.memoryBytes()
+        || memory.isFull()
+        || hasWorkLeft
+        || space().isFull()
+        || !host.clock().steps().equals(stepsAtLook);
+  }
+
+  private void lookOverShards(boolean busy) {
+    memory.measure();
+    neededLogOffset = shards.oldestNeededIn(host.log()).offset();
+    List<ShardSample> sights = look();
+    findHeavyTables(sights);
+    flushAwaited(sights);
+    flushLargest(sights);
+    flushOverdue(sights, busy);
+    flushABequest(sights, busy);
+    hasWorkLeft = !isExhausted() && compactions.startDue(sights, busy);
+    for (ShardSample sight : sights) {
+      sight.shard().reportCompactions();
+      sight.shard().watchTime();
+      String overload = overloadOf(sight);
+      sight.hosted().setOverload(overload);
+      hasWorkLeft |= overload != null;
+    }
+    retryBudget.enforce(sights.stream().map(ShardSample::shard).toList());
   }
 
   /**

@@ -1,15 +1,14 @@
 package io.refloat.server.wal;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.refloat.environment.Timeouts;
-import io.refloat.storage.NodeClock;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockReading;
-import io.refloat.protocol.TimeWire;
+import io.refloat.storage.NodeClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.refloat.server.wal;
 
-import io.refloat.storage.NodeClock;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.SerialTask;
@@ -8,6 +7,7 @@ import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.Edit;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.NodeClock;
 import io.refloat.storage.StorageException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

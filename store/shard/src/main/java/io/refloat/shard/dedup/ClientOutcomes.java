@@ -6,9 +6,6 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,6 @@ package io.refloat.shard.edit;
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.StoredCell;
 import java.util.Arrays;
-import java.util.Comparator;
 
 /** A put or a tombstone of an edit that is being drafted, ordered as stored cells of a row are. */
 record NewCell(
@@ -13,7 +12,8 @@ record NewCell(
     long timestamp,
     boolean picked,
     int limitsVersion,
-    byte[] value) implements Comparable<NewCell> {
+    byte[] value)
+    implements Comparable<NewCell> {
   private static final byte[] NOTHING = {};
 
   static final NewCell DELETE_ROW =

@@ -1,11 +1,11 @@
 package io.refloat.shard.file;
 
-import java.util.Collections;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.TombstoneCounts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

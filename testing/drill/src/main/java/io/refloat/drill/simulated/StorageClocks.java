@@ -1,6 +1,5 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.storage.NodeClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Timeouts;
@@ -15,6 +14,7 @@ import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.NodeClock;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -71,7 +71,10 @@ final class StorageClocks {
 
       @Override
       public List<NodeClock> clocks() {
-        return hosts.stream().limit(3).map(it -> new NodeClock(rack, () -> read(writer, it))).toList();
+        return hosts.stream()
+            .limit(3)
+            .map(it -> new NodeClock(rack, () -> read(writer, it)))
+            .toList();
       }
 
       @Override
