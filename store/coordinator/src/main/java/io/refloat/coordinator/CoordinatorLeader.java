@@ -114,12 +114,14 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         term.silence()
             .subscribe(
                 silent ->
-                    assignments.prepareForLossOf(
-                        it -> silent.suspected().contains(it.address().toString())));
+                    assignments
+                        .reassigner()
+                        .prepareForLossOf(
+                            it -> silent.suspected().contains(it.address().toString())));
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
-    deadLogs = new WalFencer(term, leases, loads);
+    deadLogs = new WalFencer(term, assignments.reassigner(), loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
     checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
     admin =
@@ -171,6 +173,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     changedServers.clear();
     for (ClusterChange change : changes) {
       balancer.changed(state, change);
+      assignments.note(state, change);
       if (change instanceof ClusterChange.SnapshotBegun) {
         undoExpiry.giveWayIfFull(transaction);
       }
@@ -201,7 +204,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       }
     }
     if (!fencing.isEmpty()) {
-      assignments.prepareForLossOf(it -> fencing.contains(it.incarnation()));
+      assignments.reassigner().prepareForLossOf(it -> fencing.contains(it.incarnation()));
     }
   }
 
@@ -225,6 +228,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       outages.shardChanged();
     } else if (key instanceof IncarnationId server) {
       changedServers.add(server);
+      outages.shardChanged();
     }
   }
 

@@ -49,6 +49,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,7 +74,8 @@ final class ReassignmentBenchmark implements Network {
   private final VersionGate version = new VersionGate(VersionRange.OF_THIS_BUILD);
   private final SilenceFeed silence = new SilenceFeed();
   private final CompletableFuture<CoordinatorLeader> leader = new CompletableFuture<>();
-  private final Set<Long> inherited = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Integer> drafts = new ConcurrentHashMap<>();
+  private final AtomicLong inherited = new AtomicLong();
   private final AtomicLong lastPrepare = new AtomicLong();
   private final AtomicLong lastFenceBegun = new AtomicLong();
   private final AtomicLong lastCommand = new AtomicLong();
@@ -172,7 +174,7 @@ final class ReassignmentBenchmark implements Network {
             .filter(i -> i % RACKS == rack)
             .mapToObj(i -> addressOf(i).toString())
             .collect(Collectors.toSet());
-    inherited.clear();
+    inherited.set(0);
     commandBytes.set(0);
     long coreBefore = coreCpuNanos();
     silence.publish(new SilentNodes(lost, Set.of(), Set.of(), Set.of()));
@@ -182,7 +184,7 @@ final class ReassignmentBenchmark implements Network {
     awaitRest();
     System.out.printf(
         "%d orphans; ms after the verdict: prepared %.0f, fences begun %.0f, commands %.0f (%d KB); core's CPU until all is done %d%n",
-        inherited.size(),
+        inherited.get(),
         (lastPrepare.get() - verdict) / 1e6,
         (lastFenceBegun.get() - verdict) / 1e6,
         (lastCommand.get() - verdict) / 1e6,
@@ -220,22 +222,24 @@ final class ReassignmentBenchmark implements Network {
           case CommandRequest commands -> obey(commands, bytes);
           case AttendRequest attend ->
               answer(AttendReply.getDefaultInstance(), attend.getWaitMillis());
-          case PrepareRequest _ -> {
+          case PrepareRequest prepare -> {
+            drafts.put(prepare.getDraft(), prepare.getOpensCount());
             lastPrepare.set(environment.nanos());
-            yield answer(PrepareReply.getDefaultInstance(), 1);
+            yield answer(PrepareReply.newBuilder().setKeepsDraft(true).build(), 1);
           }
           default -> new CompletableFuture<>();
         };
   }
 
   private CompletableFuture<Object> obey(CommandRequest request, int bytes) {
+    int count = drafts.getOrDefault(request.getDraft(), request.getCommandsCount());
     if (request.getDeadLogsCount() > 0) {
       lastCommand.set(environment.nanos());
       commandBytes.addAndGet(bytes);
-      request.getCommandsList().forEach(it -> inherited.add(it.getShardId()));
+      inherited.addAndGet(count);
     }
     var done = CommandResult.newBuilder().setState(CommandResult.State.DONE).build();
-    var results = Collections.nCopies(request.getCommandsCount(), done);
+    var results = Collections.nCopies(count, done);
     return answer(CommandReply.newBuilder().addAllResults(results).build(), 50);
   }
 

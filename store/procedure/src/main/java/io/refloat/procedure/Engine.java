@@ -31,6 +31,17 @@ public interface Engine<S, C, E> {
   void post(Consumer<Transaction<S, C, E>> work);
 
   /**
+   * Like {@link #post}, for work whose effects cannot wait until large changes have been applied.
+   * It runs before all other work that waits. Its changes go to the log at once, and are applied
+   * only afterwards, before any other kind of work; the leader then reacts to them in a record of
+   * its own.
+   *
+   * <p>So the state that it sees lacks {@link Transaction#unapplied}, and it must be certain that
+   * each change can be applied after those: one that cannot is in the log for good.
+   */
+  void postAhead(Consumer<Transaction<S, C, E>> work);
+
+  /**
    * Answers with {@code read} as soon as {@code ready} holds, or else after {@code limit}. The
    * condition is looked at now and whenever {@code key} is woken.
    */

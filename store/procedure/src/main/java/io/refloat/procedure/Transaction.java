@@ -1,6 +1,7 @@
 package io.refloat.procedure;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.function.Consumer;
 
 /**
@@ -11,8 +12,11 @@ import java.util.function.Consumer;
  * and reads its state afresh.
  */
 public interface Transaction<S, C, E> extends View<S>, Waker {
-  /** Changes the state, which shows it at once. */
+  /** Changes the state, which shows it at once, unless this work was posted ahead. */
   void change(C change);
+
+  /** The changes that the state does not show yet, in order. See {@link Engine#postAhead}. */
+  Collection<C> unapplied();
 
   /**
    * Hands an effect to the {@link Leader} once everything so far is durable. A crash may lose it;

@@ -3,6 +3,7 @@ package io.refloat.server;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.AttendReply;
@@ -38,12 +39,14 @@ import java.util.concurrent.ExecutionException;
 final class HostingService {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
+  private final DraftedOpens drafts;
   private final Incarnations incarnations;
   private final ProcessContext process;
 
   HostingService(Incarnations incarnations, ProcessContext process) {
     this.incarnations = incarnations;
     this.process = process;
+    drafts = new DraftedOpens(process.environment(), process.settings().timeouts());
   }
 
   void addTo(Routes routes) {
@@ -66,7 +69,10 @@ final class HostingService {
     CommandReply reply =
         incarnation
             .commands()
-            .obey(request, bounded(request.getWaitMillis()), bounded(request.getIdleWaitMillis()));
+            .obey(
+                drafts.expand(request),
+                bounded(request.getWaitMillis()),
+                bounded(request.getIdleWaitMillis()));
     if (incarnation.lifetime().isOver()) {
       throw notAlive(incarnation.number());
     }
@@ -74,8 +80,8 @@ final class HostingService {
   }
 
   private CompletableFuture<PrepareReply> prepare(PrepareRequest request) {
-    addressed(request.getTo()).preparer().prepare(request);
-    return CompletableFuture.completedFuture(PrepareReply.getDefaultInstance());
+    addressed(request.getTo()).preparer().prepare(DraftedOpens.withoutDraft(request));
+    return CompletableFuture.completedFuture(drafts.keep(request));
   }
 
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {

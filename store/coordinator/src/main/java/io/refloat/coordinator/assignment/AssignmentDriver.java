@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
-import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
@@ -23,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
@@ -45,6 +43,7 @@ public final class AssignmentDriver {
   private final CrashCountReset crashCounts;
   private final StalledFlushes flushes;
   private final PlacementQueue unplaced;
+  private final Reassigner reassigner;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
 
@@ -66,6 +65,8 @@ public final class AssignmentDriver {
     this.crashCounts = new CrashCountReset(term);
     this.unplaced = new PlacementQueue(term, pending, gate, loads, slowOpens, quarantine);
     this.flushes = new StalledFlushes(term);
+    this.reassigner =
+        new Reassigner(term, new HeirPlanner(term, loads), gate, commands, detector, this::isFit);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -112,18 +113,22 @@ public final class AssignmentDriver {
     settle(transaction);
   }
 
-  /** Has heirs read ahead for the shards of these servers, which may be dead. For any thread. */
-  public void prepareForLossOf(Predicate<ServerState> isLost) {
-    term.engine()
-        .post(
-            transaction ->
-                unplaced.prepareForLoss(
-                    transaction,
-                    transaction.state().servers().latest().stream()
-                        .filter(isLost)
-                        .map(ServerState::incarnation)
-                        .toList(),
-                    it -> isFit(transaction.state(), it)));
+  public Reassigner reassigner() {
+    return reassigner;
+  }
+
+  /** Takes note of a death or a fence, since no orphan need ever be seen between the two. */
+  public void note(ClusterState state, ClusterChange change) {
+    if (change instanceof ClusterChange.ServerDied died
+        && !orphansOf(died.server(), state).isEmpty()) {
+      admission.yieldToRecovery();
+    } else if (change instanceof ClusterChange.LogBequeathed fenced) {
+      leases.fenced(orphansOf(fenced.server(), state));
+    }
+  }
+
+  private static List<ShardId> orphansOf(IncarnationId server, ClusterState state) {
+    return state.servers().recoveryOf(server).orElseThrow().orphans();
   }
 
   private static boolean mustClose(ShardState shard) {
@@ -155,6 +160,7 @@ public final class AssignmentDriver {
       resting.remove(shard.id());
       return false;
     }
+    leases.beginCounting(shard);
     if (!shard.goal().isServing()) {
       outwaitLease(transaction, shard);
       return false;

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.assignment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.coordinator.assignment.PendingCommand.Kind;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -8,14 +10,17 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
@@ -32,6 +37,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +64,12 @@ final class CommandDispatcher {
   private final LeaseExpiries leases;
   private final SlowOpenPolicy slowOpens;
   private final WalSplitPlanner tails;
+
+  private final List<SentAhead> sentAhead = new ArrayList<>();
+
+  /** Opens that were sent before the state had called for them. */
+  private record SentAhead(
+      List<ShardId> shards, long firstEpoch, CompletableFuture<CommandReply> reply) {}
 
   /** A command as the core saw it. Nothing in it changes, so any thread may encode it. */
   private record Due(
@@ -92,10 +105,14 @@ final class CommandDispatcher {
 
   /** Sends what is due, once the records that call for it are durable. */
   void sendDue(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    sentAhead.forEach(this::adopt);
+    sentAhead.clear();
     ClusterState state = transaction.state();
     var described = new HashMap<IncarnationId, DeadLog>();
     Function<IncarnationId, DeadLog> deadLogs =
-        dead -> described.computeIfAbsent(dead, _ -> tails.describe(state, dead));
+        dead ->
+            described.computeIfAbsent(
+                dead, _ -> tails.describe(state, state.deadLog(dead).orElseThrow()));
     for (List<PendingCommand> batch : pending.takeDue()) {
       ServerState server = state.servers().get(batch.getFirst().need.server());
       CommandRequest.Builder request = requestFor(state, server.incarnation(), batch, deadLogs);
@@ -116,6 +133,68 @@ final class CommandDispatcher {
     }
   }
 
+  /**
+   * Returns what sends planned opens, which is to be run off the core's thread once their record is
+   * durable. Their answers are taken up when the state has caught up.
+   */
+  Runnable prepareOpens(
+      ClusterState state,
+      FencedWalState log,
+      HeirPlan plan,
+      Map<Long, HeirPlan.Part> byFirstEpoch) {
+    // It settles no earlier opens, since others that were sent ahead are not pending yet.
+    CommandRequest.Builder heading = heading(state, 0).addDeadLogs(tails.describe(state, log));
+    for (IncarnationId earlier : plan.earlierLogs()) {
+      heading.addDeadLogs(tails.describe(state, state.deadLog(earlier).orElseThrow()));
+    }
+    CommandRequest common = heading.build();
+    var schemas = new HashMap<TableId, TableDescriptor>();
+    plan.tables().forEach(it -> schemas.put(it, state.table(it).schema()));
+    var durable = new CompletableFuture<Boolean>();
+    byFirstEpoch.forEach(
+        (epoch, part) ->
+            sentAhead.add(
+                new SentAhead(
+                    part.ids(),
+                    epoch,
+                    durable.thenCompose(_ -> send(part, epoch, common, schemas)))));
+    return () -> durable.complete(true);
+  }
+
+  private CompletableFuture<CommandReply> send(
+      HeirPlan.Part part,
+      long firstEpoch,
+      CommandRequest common,
+      Map<TableId, TableDescriptor> schemas) {
+    CommandRequest.Builder brief =
+        common.toBuilder()
+            .setTo(term.addressee(part.heir().incarnation()))
+            .setDraft(part.draft())
+            .setFirstEpoch(firstEpoch);
+    part.tables()
+        .forEach(it -> brief.addSchemas(StateWire.schema(requireNonNull(schemas.get(it)))));
+    CommandRequest request =
+        part.isKept().get() ? brief.build() : DraftedOpens.spellOut(brief.build(), part.opens());
+    return term.network()
+        .call(
+            part.heir().address(), HostingGrpc.getCommandMethod(), request, term.timeouts().call());
+  }
+
+  /** If some are no longer wanted, the rest are simply sent again. */
+  private void adopt(SentAhead sent) {
+    List<PendingCommand> batch = pending.takeOpens(sent.shards(), sent.firstEpoch());
+    if (!batch.isEmpty()) {
+      term.whenAnswered(sent.reply(), (next, answer) -> answered(next, batch, answer));
+    }
+  }
+
+  private static CommandRequest.Builder heading(ClusterState state, int earlierCalls) {
+    return CommandRequest.newBuilder()
+        .setSteps(state.time().steps().count())
+        .setWaitMillis((int) HOLD.after(earlierCalls + 1).toMillis())
+        .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
+  }
+
   private Due due(ClusterState state, PendingCommand command) {
     ShardState shard = state.shard(command.need.shard());
     boolean isNewOpen = command.isNewOpen();
@@ -130,13 +209,10 @@ final class CommandDispatcher {
       List<PendingCommand> batch,
       Function<IncarnationId, DeadLog> deadLogs) {
     var request =
-        CommandRequest.newBuilder()
+        heading(state, batch.getFirst().calls)
             .setTo(term.addressee(server))
-            .setSteps(state.time().steps().count())
             .setOpensSettledBelow(
-                pending.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
-            .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())
-            .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
+                pending.firstEpochOpening(server).orElse(state.counters().epoch() + 1));
     var tables = new LinkedHashSet<TableId>();
     for (PendingCommand order : batch) {
       order.calls++;

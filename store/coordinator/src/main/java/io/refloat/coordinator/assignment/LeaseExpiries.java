@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * When the read leases of dead owners end. The state says only that a shard has such a lease, and
- * how long it is, because no clock outlives a coordinator. One that did not see the fence counts
- * from when it first looks, which is later and so safe.
+ * how long it is, because no clock outlives a coordinator. Each counts from when it first looks
+ * after the fence, which is later and so safe.
  */
 public final class LeaseExpiries {
   private static final Duration LEAST_MARGIN = Duration.ofMillis(10);
@@ -23,10 +23,16 @@ public final class LeaseExpiries {
     this.environment = environment;
   }
 
-  /** The log of these shards' owner has just been fenced. */
-  public void fenced(List<ShardId> orphans) {
-    long now = environment.nanos();
-    orphans.forEach(shard -> countedFrom.put(shard, now));
+  /** The log of these shards' owner has been fenced, so any earlier count is void. */
+  void fenced(List<ShardId> orphans) {
+    if (!countedFrom.isEmpty()) {
+      orphans.forEach(this::forget);
+    }
+  }
+
+  /** For a closed shard, which may have to wait for a server. */
+  void beginCounting(ShardState shard) {
+    var _ = remaining(shard);
   }
 
   /** How much longer a former owner may answer reads. Its log must have been fenced. */
@@ -36,10 +42,13 @@ public final class LeaseExpiries {
       return Duration.ZERO;
     }
     long from = countedFrom.computeIfAbsent(shard.id(), _ -> environment.nanos());
-    // The margin is for clocks that run at different rates.
-    Duration left =
-        lease.plus(lease.dividedBy(16)).plus(LEAST_MARGIN).minus(environment.since(from));
+    Duration left = withMargin(lease).minus(environment.since(from));
     return left.isNegative() ? Duration.ZERO : left;
+  }
+
+  /** The margin is for clocks that run at different rates. */
+  static Duration withMargin(Duration lease) {
+    return lease.isZero() ? lease : lease.plus(lease.dividedBy(16)).plus(LEAST_MARGIN);
   }
 
   /** The shard's lease is over, or another owner has died and has yet to be fenced. */

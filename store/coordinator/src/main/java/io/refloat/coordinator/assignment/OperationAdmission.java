@@ -110,9 +110,7 @@ final class OperationAdmission {
   boolean holdsBack(ShardState shard) {
     ShardId id = shard.id();
     stopWaiting(id);
-    if (shard.phase() == Phase.RECOVERING) {
-      backlogEndsNanos = environment.nanos() + longestBacklog.toNanos();
-    }
+
     if (shard.isSettled() || shard.phase() == Phase.RECOVERING) {
       forget(id);
       return false;
@@ -131,6 +129,10 @@ final class OperationAdmission {
       case TargetState.Open _, TargetState.Discarded _ -> {}
     }
     return false;
+  }
+
+  void yieldToRecovery() {
+    backlogEndsNanos = environment.nanos() + longestBacklog.toNanos();
   }
 
   void forget(ShardId shard) {

@@ -74,6 +74,7 @@ final class PendingCommand {
   /** Whether the server's last word was that it is working on it. */
   boolean begun;
 
+  boolean wasSentAhead;
   boolean foundServerFull;
   int calls;
   int failures;

@@ -77,7 +77,27 @@ final class PendingCommands {
   }
 
   void sendAgain(List<PendingCommand> orders) {
+    orders.forEach(it -> it.wasSentAhead = false);
     due.addAll(orders);
+  }
+
+  /** Counts the opens of these shards as sent, if all are wanted with epochs from that one on. */
+  List<PendingCommand> takeOpens(List<ShardId> shards, long firstEpoch) {
+    var opens = new ArrayList<PendingCommand>(shards.size());
+    for (ShardId shard : shards) {
+      PendingCommand open = current.get(shard);
+      if (open == null
+          || !open.isNewOpen()
+          || open.need.epoch().value() != firstEpoch + opens.size()) {
+        return List.of();
+      }
+      opens.add(open);
+    }
+    for (PendingCommand open : opens) {
+      open.wasSentAhead = true;
+      open.calls++;
+    }
+    return opens;
   }
 
   /** How many servers have a shard to open. */
@@ -113,7 +133,7 @@ final class PendingCommands {
     var filling = new HashMap<Lane, List<PendingCommand>>();
     var filledBytes = new HashMap<Lane, Long>();
     for (PendingCommand order : due) {
-      if (!isCurrent(order)) {
+      if (order.wasSentAhead || !isCurrent(order)) {
         continue;
       }
       var lane = new Lane(order.need.server(), order.need.kind());

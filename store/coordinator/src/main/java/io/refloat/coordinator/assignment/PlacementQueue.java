@@ -13,7 +13,6 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class PlacementQueue {
   private final ReportedLoads loads;
   private final SlowOpenPolicy slowOpens;
   private final Quarantine quarantine;
-  private final HeirPlanner planner;
+
   private final OpenSharing sharing;
   private final DrainedServers drained;
 
@@ -56,7 +55,7 @@ final class PlacementQueue {
     this.loads = loads;
     this.slowOpens = slowOpens;
     this.quarantine = quarantine;
-    planner = new HeirPlanner(term, loads);
+
     drained = new DrainedServers(term, slowOpens);
     sharing = new OpenSharing(term, pending, slowOpens);
   }
@@ -116,7 +115,7 @@ final class PlacementQueue {
             (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
           }
         });
-    assign(transaction, plan(state, assignPlanned(transaction, urgent, servers), servers));
+    assign(transaction, plan(state, urgent, servers));
     if (!shared.isEmpty()) {
       assign(
           transaction,
@@ -152,50 +151,6 @@ final class PlacementQueue {
             });
     // Once all have failed, each gets another turn, or the two lightest would have every one.
     asked.forEach(server -> slowOpens.tryAgain(server.incarnation()));
-  }
-
-  /** Has heirs read ahead for the shards of these servers, which are or may be dead. */
-  void prepareForLoss(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      List<IncarnationId> lost,
-      Predicate<IncarnationId> isFit) {
-    ClusterState state = transaction.state();
-    if (ClusterVersion.V6.isAfter(state.version().active())
-        || lost.stream().allMatch(planner::hasPlanFor)) {
-      return;
-    }
-    Set<IncarnationId> gone = Set.copyOf(lost);
-    // A new coordinator has yet to hear from some, but will have by the time of the fences.
-    List<ServerState> survivors =
-        state.servers().latest().stream()
-            .filter(it -> it.stage() == ServerState.Stage.LIVE)
-            .filter(it -> !gone.contains(it.incarnation()) && isFit.test(it.incarnation()))
-            .toList();
-    int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
-    // After the loss of most servers, more will probably be back by then.
-    if (2 * online < state.shards().size() || gate.candidates(state, term.nanos()).isEmpty()) {
-      return;
-    }
-    planner.plan(transaction, lost, survivors);
-  }
-
-  /** Gives orphans to those of the servers that have prepared for them, and returns the rest. */
-  private List<ShardState> assignPlanned(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      List<ShardState> shards,
-      List<ServerState> servers) {
-    var planned = new LinkedHashMap<IncarnationId, List<ShardId>>();
-    servers.forEach(it -> planned.put(it.incarnation(), new ArrayList<>()));
-    var rest = new ArrayList<ShardState>();
-    for (ShardState shard : shards) {
-      planner
-          .takeHeir(transaction.state(), shard)
-          .map(planned::get)
-          .ifPresentOrElse(it -> it.add(shard.id()), () -> rest.add(shard));
-    }
-    planned.values().removeIf(List::isEmpty);
-    assign(transaction, planned);
-    return rest;
   }
 
   /** Nobody can use a table that is being created. By this time a late server is back, or dead. */

@@ -38,9 +38,9 @@ public final class WalSplitPlanner {
     this.shortTailBytes = shortTailBytes;
   }
 
-  /** All that an heir needs in order to find its edits in the log of {@code dead}. */
-  io.refloat.protocol.control.DeadLog describe(ClusterState state, IncarnationId dead) {
-    FencedWalState log = state.deadLog(dead).orElseThrow();
+  /** All that an heir needs in order to find its edits in a dead log. */
+  io.refloat.protocol.control.DeadLog describe(ClusterState state, FencedWalState log) {
+    IncarnationId dead = log.server();
     List<ServerState> splitters =
         log.tailBytes() <= shortTailBytes ? List.of() : splittersOf(state, log);
     var message = StateWire.deadLog(log, splitters).toBuilder();

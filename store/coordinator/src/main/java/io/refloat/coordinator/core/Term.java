@@ -13,6 +13,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.control.Addressee;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -65,15 +66,18 @@ public record Term(
       Q request,
       Duration timeout,
       CallResult.Handler<R> handler) {
-    network
-        .call(server.address(), method, request, timeout)
-        .whenComplete(
-            (reply, failure) ->
-                deliver(
-                    failure == null
-                        ? new CallResult.Replied<>(reply)
-                        : new CallResult.Failed<>(failure),
-                    handler));
+    whenAnswered(network.call(server.address(), method, request, timeout), handler);
+  }
+
+  /** Hands the answer to a call to the core's thread. */
+  public <R> void whenAnswered(CompletableFuture<R> call, CallResult.Handler<R> handler) {
+    call.whenComplete(
+        (reply, failure) ->
+            deliver(
+                failure == null
+                    ? new CallResult.Replied<>(reply)
+                    : new CallResult.Failed<>(failure),
+                handler));
   }
 
   /** Asks other nodes whether a server that refuses our connections refuses theirs too. */
@@ -86,6 +90,17 @@ public record Term(
   /** Runs blocking work, such as calls to storage, on a thread of its own. */
   public <R> void inBackground(String name, Supplier<R> work, CallResult.Handler<R> handler) {
     environment.start(name, () -> deliver(attempt(work), handler));
+  }
+
+  /** The same, with a handler that is {@linkplain Engine#postAhead posted ahead}. */
+  public <R> void inBackgroundThenAhead(
+      String name, Supplier<R> work, CallResult.Handler<R> handler) {
+    environment.start(
+        name,
+        () -> {
+          CallResult<R> answer = attempt(work);
+          engine.postAhead(transaction -> handler.handle(transaction, answer));
+        });
   }
 
   private static <R> CallResult<R> attempt(Supplier<R> work) {

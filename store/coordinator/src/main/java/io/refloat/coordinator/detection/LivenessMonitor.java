@@ -46,7 +46,7 @@ public final class LivenessMonitor {
         term.silence()
             .subscribe(
                 silent -> {
-                  term.engine().post(this::actOnSilence);
+                  term.engine().postAhead(this::actOnSilence);
                   reporter.report(silent);
                 });
     actOnSilence(transaction);

@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** How busy shards and servers are, as far as the coordinator has heard. */
@@ -20,7 +21,7 @@ public final class ReportedLoads {
 
   /** What a server has said of one of its shards. */
   public record Load(int requestsPerSecond, long unflushedBytes) {
-    private static final Load UNKNOWN = new Load(0, 0);
+    static final Load UNKNOWN = new Load(0, 0);
   }
 
   private record Report(Map<ShardId, Load> shards, long total, long unflushedBytes) {}
@@ -41,6 +42,13 @@ public final class ReportedLoads {
   public Map<ShardId, Load> reportOf(IncarnationId server) {
     Report report = reports.get(server);
     return report == null ? Map.of() : Collections.unmodifiableMap(report.shards());
+  }
+
+  /** In proportion to each shard's part of its server's log. With no report all weigh the same. */
+  public static List<Long> sharesOfLog(Map<ShardId, Load> report, List<ShardId> shards) {
+    return shards.stream()
+        .map(it -> 1 + report.getOrDefault(it, Load.UNKNOWN).unflushedBytes())
+        .toList();
   }
 
   /** Notes up to which entry a server's log holds acknowledged edits. */

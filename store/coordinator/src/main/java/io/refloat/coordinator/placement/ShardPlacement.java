@@ -6,8 +6,6 @@ import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
-import io.refloat.coordinator.state.TableId;
-import io.refloat.coordinator.state.TableState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,38 +33,16 @@ public final class ShardPlacement {
 
   private static final long TAIL_BYTES_PER_HEIR = 16 << 20;
 
+  /** Fewer survivors cannot be divided evenly among dead servers, so all inherit from each. */
+  private static final int FEWEST_TO_DIVIDE = 8;
+
   /** Enough for most logs to need just one heir. */
   private static final double EXCESS_AT_A_COLD_START = 1.01;
 
   private final ClusterState state;
   private final ReportedLoads loads;
   private final double meanRate;
-  private final List<Candidate> candidates = new ArrayList<>();
-
-  private static final class Candidate {
-    final ServerState server;
-    final int turn;
-    final int shardsBefore;
-    final List<ShardId> given = new ArrayList<>();
-    double weight;
-    int shardsOfTable;
-
-    Candidate(ServerState server, int turn, int shardsBefore, double weight) {
-      this.shardsBefore = shardsBefore;
-      this.server = server;
-      this.turn = turn;
-      this.weight = weight;
-    }
-
-    int shards() {
-      return shardsBefore + given.size();
-    }
-
-    /** A table's own shards count twice, so that each table is spread as well as the whole. */
-    double rank() {
-      return weight + shardsOfTable;
-    }
-  }
+  private final List<PlacementCandidate> candidates = new ArrayList<>();
 
   /** A round among {@code servers}, of which there is at least one. */
   public ShardPlacement(ClusterState state, ReportedLoads loads, List<ServerState> servers) {
@@ -77,7 +53,8 @@ public final class ShardPlacement {
       IncarnationId id = server.incarnation();
       double weight =
           weigh(state.shardsOn(id).size(), loads.rateOf(id), loads.bytesBeingReplayed(id));
-      candidates.add(new Candidate(server, candidates.size(), state.shardsOn(id).size(), weight));
+      candidates.add(
+          new PlacementCandidate(server, candidates.size(), state.shardsOn(id).size(), weight));
     }
   }
 
@@ -88,35 +65,73 @@ public final class ShardPlacement {
    */
   public Map<IncarnationId, List<ShardId>> place(
       List<ShardState> shards, Predicate<ShardState> shunned) {
-    return place(shards, shunned, it -> state.servers().recoveryOf(it.server()).isPresent());
-  }
-
-  /** Where the shards would go if their owners were dead, and had left short tails of log. */
-  public Map<IncarnationId, List<ShardId>> placeAsOrphans(List<ShardState> shards) {
-    return place(shards, _ -> false, _ -> true);
-  }
-
-  private Map<IncarnationId, List<ShardId>> place(
-      List<ShardState> shards, Predicate<ShardState> shunned, Predicate<ShardState> isOrphan) {
     var byDeadOwner = new TreeMap<IncarnationId, List<ShardState>>();
     for (ShardState shard : shards) {
       byDeadOwner
           .computeIfAbsent(
-              isOrphan.test(shard) ? shard.server() : IncarnationId.NONE, _ -> new ArrayList<>())
+              state.servers().recoveryOf(shard.server()).isPresent()
+                  ? shard.server()
+                  : IncarnationId.NONE,
+              _ -> new ArrayList<>())
           .add(shard);
     }
     long orphans = Math.max(expectedOrphans(), 1);
     boolean isColdStart = 2 * orphans > state.shards().size();
+    var spread =
+        new ShardSpread(
+            this::weigh, (table, server) -> state.table(table).shardsOn(server), shunned);
     byDeadOwner.forEach(
         (dead, group) ->
-            placeAmong(
+            spread.among(
                 isColdStart && !dead.equals(IncarnationId.NONE)
                     ? withRoomFor(group.size(), dead)
                     : lightest(heirsFor(dead, group.size(), orphans)),
-                group,
-                shunned));
+                group));
+    return givenTo(candidates);
+  }
+
+  /**
+   * Gives each of some servers, which may be dead, heirs of its own among the others. All heirs get
+   * about as many, since the one with the most sets the blackout.
+   */
+  public Map<IncarnationId, Heirs> chooseHeirs(List<IncarnationId> owners) {
+    var chosen = new LinkedHashMap<IncarnationId, Heirs>();
+    candidates.sort(
+        Comparator.comparingLong(
+                (PlacementCandidate it) -> loads.bytesBeingReplayed(it.server.incarnation()))
+            .thenComparingDouble(it -> it.weight));
+    double heirsPerOrphan = (double) candidates.size() / Math.max(expectedOrphans(), 1);
+    double due = 0;
+    int taken = 0;
+    for (IncarnationId owner : owners) {
+      due += Math.min(heirsPerOrphan * state.shardsOn(owner).size(), MOST_HEIRS_OF_A_SHORT_TAIL);
+      int count =
+          candidates.size() < FEWEST_TO_DIVIDE
+              ? candidates.size()
+              : Math.clamp(Math.round(due) - taken, 1, candidates.size());
+      var heirs = new ArrayList<ServerState>();
+      while (heirs.size() < count) {
+        heirs.add(candidates.get(taken++ % candidates.size()).server);
+      }
+      chosen.put(owner, new Heirs(heirs, spreadOfOrphans(loads.reportOf(owner))));
+    }
+    return chosen;
+  }
+
+  private ShardSpread spreadOfOrphans(Map<ShardId, ReportedLoads.Load> report) {
+    return new ShardSpread(
+        it ->
+            weigh(
+                1,
+                report.getOrDefault(it.id(), ReportedLoads.Load.UNKNOWN).requestsPerSecond(),
+                it.contents().bytesToReplay()),
+        (_, _) -> 0,
+        _ -> false);
+  }
+
+  private static Map<IncarnationId, List<ShardId>> givenTo(List<PlacementCandidate> candidates) {
     var placed = new LinkedHashMap<IncarnationId, List<ShardId>>();
-    for (Candidate candidate : candidates) {
+    for (PlacementCandidate candidate : candidates) {
       if (!candidate.given.isEmpty()) {
         placed.put(candidate.server.incarnation(), candidate.given);
       }
@@ -141,8 +156,7 @@ public final class ShardPlacement {
     return state
         .deadLog(dead)
         .map(log -> Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR))
-        // One that still has its shards is not fenced yet.
-        .orElse(state.shardsOn(dead).isEmpty() ? Long.MAX_VALUE : MOST_HEIRS_OF_A_SHORT_TAIL);
+        .orElse(Long.MAX_VALUE);
   }
 
   /**
@@ -150,14 +164,15 @@ public final class ShardPlacement {
    * shards are orphans, a log's part of the servers is one or two, and rounding that would leave
    * some with half of their share, and others with one and a half.
    */
-  private List<Candidate> withRoomFor(int shards, IncarnationId dead) {
+  private List<PlacementCandidate> withRoomFor(int shards, IncarnationId dead) {
     double share =
         Math.ceil((double) state.shards().size() / candidates.size() * EXCESS_AT_A_COLD_START);
     var emptiest =
         new PriorityQueue<>(
-            Comparator.comparingInt(Candidate::shards).thenComparingInt(each -> each.turn));
+            Comparator.comparingInt(PlacementCandidate::shards)
+                .thenComparingInt(each -> each.turn));
     emptiest.addAll(candidates);
-    var heirs = new ArrayList<Candidate>();
+    var heirs = new ArrayList<PlacementCandidate>();
     long most = Math.min(mostHeirsOf(dead), candidates.size());
     for (double room = 0; room < shards && heirs.size() < most; ) {
       heirs.add(emptiest.remove());
@@ -181,52 +196,11 @@ public final class ShardPlacement {
     return servers.mapToLong(server -> state.shardsOn(server.incarnation()).size()).sum();
   }
 
-  private List<Candidate> lightest(long count) {
+  private List<PlacementCandidate> lightest(long count) {
     return candidates.stream()
         .sorted(Comparator.comparingDouble(candidate -> candidate.weight))
         .limit(count)
         .toList();
-  }
-
-  private void placeAmong(
-      List<Candidate> heirs, List<ShardState> shards, Predicate<ShardState> shunned) {
-    var byTable = new LinkedHashMap<TableId, List<ShardState>>();
-    record Weighed(ShardState shard, double weight) {}
-    shards.stream()
-        .map(shard -> new Weighed(shard, weigh(shard)))
-        .sorted(Comparator.comparingDouble(Weighed::weight).reversed())
-        .map(Weighed::shard)
-        .forEach(
-            shard -> byTable.computeIfAbsent(shard.table(), _ -> new ArrayList<>()).add(shard));
-    byTable.forEach((table, ofTable) -> placeAmong(heirs, state.table(table), ofTable, shunned));
-  }
-
-  private void placeAmong(
-      List<Candidate> heirs,
-      TableState table,
-      List<ShardState> shards,
-      Predicate<ShardState> shunned) {
-    var lightest =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(Candidate::rank).thenComparingInt(each -> each.turn));
-    for (Candidate candidate : heirs) {
-      candidate.shardsOfTable = table.shardsOn(candidate.server.incarnation());
-      lightest.add(candidate);
-    }
-    for (ShardState shard : shards) {
-      Candidate chosen = lightest.remove();
-      if (chosen.server.incarnation().equals(shard.server())
-          && shunned.test(shard)
-          && !lightest.isEmpty()) {
-        Candidate passedOver = chosen;
-        chosen = lightest.remove();
-        lightest.add(passedOver);
-      }
-      chosen.given.add(shard.id());
-      chosen.weight += weigh(shard);
-      chosen.shardsOfTable++;
-      lightest.add(chosen);
-    }
   }
 
   private double weigh(ShardState shard) {

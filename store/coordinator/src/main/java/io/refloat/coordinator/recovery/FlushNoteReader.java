@@ -44,18 +44,12 @@ record FlushNoteReader(
   }
 
   /**
-   * The same, but a log that still has every entry since the last recorded manifest needs no note.
-   * That is the usual case, and saves the blackout a call to the catalog.
+   * A log that still has every entry since the last recorded manifest needs no note. That is the
+   * usual case, and saves the blackout a call to the catalog.
    */
-  void startUnlessAllIsIn(
-      FencedLog fenced, Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    long tail =
-        transaction.state().manifests().of(server).map(it -> it.place().tailEntry()).orElse(0L);
-    if (!fenced.spans().isEmpty() && fenced.spans().getFirst().first() <= tail) {
-      then.accept(transaction);
-    } else {
-      start(transaction);
-    }
+  static boolean isNeeded(FencedLog fenced, IncarnationId server, ClusterState state) {
+    return fenced.spans().isEmpty()
+        || fenced.spans().getFirst().first() > state.manifests().tailEntryOf(server);
   }
 
   private void read(Transaction<ClusterState, ClusterChange, Effect> transaction, int attempt) {

@@ -4,6 +4,7 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.LoggedState;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.RecoveryState.Stage;
 import io.refloat.coordinator.state.ServerState;
@@ -44,11 +45,13 @@ public record RecoverServer(IncarnationId server, String name)
       IncarnationId server,
       String cause,
       boolean crashed) {
-    if (transaction.state().servers().isLiving(server)) {
+    if (new LoggedState(transaction.state(), transaction.unapplied()).isLiving(server)) {
       ServerState dead = transaction.state().servers().get(server);
       transaction.change(
           new ClusterChange.ServerDied(server, cause, transaction.wallMicros(), crashed));
       transaction.submit(new RecoverServer(server, dead.name()));
+      // Its first step asks too, but cannot run until the death has been applied.
+      transaction.send(new Effect.FenceLog(server));
     }
   }
 

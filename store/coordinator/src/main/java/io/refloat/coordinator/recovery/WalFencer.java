@@ -1,6 +1,6 @@
 package io.refloat.coordinator.recovery;
 
-import io.refloat.coordinator.assignment.LeaseExpiries;
+import io.refloat.coordinator.assignment.Reassigner;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -8,7 +8,7 @@ import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
-import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.LoggedState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.Backoff;
@@ -19,11 +19,13 @@ import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,14 +37,15 @@ public final class WalFencer {
   static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private final Term term;
-  private final LeaseExpiries leases;
+  private final Reassigner reassigner;
   private final ReportedLoads loads;
+  private final Set<IncarnationId> fencing = new HashSet<>();
   private final Map<IncarnationId, String> troubles = new ConcurrentHashMap<>();
   private final Set<Effect.SalvageLog> salvaging = ConcurrentHashMap.newKeySet();
 
-  public WalFencer(Term term, LeaseExpiries leases, ReportedLoads loads) {
+  public WalFencer(Term term, Reassigner reassigner, ReportedLoads loads) {
     this.term = term;
-    this.leases = leases;
+    this.reassigner = reassigner;
     this.loads = loads;
   }
 
@@ -58,7 +61,13 @@ public final class WalFencer {
 
   /** Fences the log, and records that it has. */
   public void fence(IncarnationId server) {
-    term.engine().post(transaction -> fence(transaction.state(), server, 1));
+    term.engine()
+        .postAhead(
+            transaction -> {
+              if (fencing.add(server)) {
+                fence(transaction, server, 1);
+              }
+            });
   }
 
   /** Records what is left of a log. One that has no fence yet gets one as well as can be. */
@@ -122,35 +131,52 @@ public final class WalFencer {
   }
 
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
-  private void fence(ClusterState state, IncarnationId server, int attempt) {
-    if (!needsFence(state, server) || isBeingSalvaged(server)) {
+  private void fence(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      int attempt) {
+    if (!needsFence(transaction, server) || isBeingSalvaged(server)) {
+      fencing.remove(server);
       troubles.remove(server);
       return;
     }
-    boolean mustExist = holdsWantedEdits(state, server);
+    boolean mustExist = holdsWantedEdits(transaction.state(), server);
     var path = new StoragePath(StorageLayout.serverLog(server.value()));
-    term.inBackground(
+    term.inBackgroundThenAhead(
         "fence " + path,
         () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
-        (transaction, answer) -> {
+        (next, answer) -> {
           switch (answer) {
             case CallResult.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              new FlushNoteReader(
-                      term,
-                      server,
-                      false,
-                      why -> troubles.put(server, why),
-                      later -> fenced(later, server, fenced))
-                  .startUnlessAllIsIn(fenced, transaction);
+              reassigner.whenPlanned(next, server, it -> reassign(it, server, fenced));
             }
             case CallResult.Failed(Throwable cause) -> {
               complain(server, path, cause, attempt);
-              transaction.after(
-                  RETRY.after(attempt), later -> fence(later.state(), server, attempt + 1));
+              next.after(RETRY.after(attempt), later -> fence(later, server, attempt + 1));
             }
           }
         });
+  }
+
+  /** Follows the plan ahead of the state if nothing is unusual, and otherwise takes its turn. */
+  private void reassign(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      FencedLog fenced) {
+    Consumer<Transaction<ClusterState, ClusterChange, Effect>> inTurn =
+        it -> fenced(it, server, fenced);
+    if (FlushNoteReader.isNeeded(fenced, server, transaction.state())) {
+      var notes =
+          new FlushNoteReader(term, server, false, why -> troubles.put(server, why), inTurn);
+      term.engine().post(notes::start);
+    } else if (!isBeingSalvaged(server)
+        && loads.logEndOf(server) <= fenced.end()
+        && reassigner.reassign(transaction, server, fenced.spans())) {
+      fencing.remove(server);
+    } else {
+      term.engine().post(inTurn);
+    }
   }
 
   private void fenced(
@@ -163,15 +189,16 @@ public final class WalFencer {
   }
 
   /** It no longer does once an operator has given the log up. */
-  private static boolean needsFence(ClusterState state, IncarnationId server) {
-    return state.servers().recoveryOf(server).filter(RecoveryState::needsLog).isPresent();
+  private static boolean needsFence(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, IncarnationId server) {
+    return new LoggedState(transaction.state(), transaction.unapplied()).needsFence(server);
   }
 
   /**
    * A server is given shards only once it has a log. One that died sooner may never have made it.
    */
   private static boolean holdsWantedEdits(ClusterState state, IncarnationId server) {
-    return state.servers().recoveryOf(server).orElseThrow().orphans().stream()
+    return state.shardsOn(server).stream()
         .anyMatch(orphan -> !(state.shard(orphan).goal() instanceof TargetState.Discarded));
   }
 
@@ -220,15 +247,14 @@ public final class WalFencer {
       IncarnationId server,
       Supplier<List<Span>> spans) {
     troubles.remove(server);
-    if (!needsFence(transaction.state(), server)) {
+    fencing.remove(server);
+    if (!needsFence(transaction, server)) {
       return;
     }
     List<ShardId> orphans =
         transaction.state().servers().recoveryOf(server).orElseThrow().orphans();
-    leases.fenced(orphans);
-    // At least 1, so that with no report all weigh the same.
-    List<Long> weights =
-        orphans.stream().map(shard -> 1 + loads.unflushedBytesOf(server, shard)).toList();
+
+    List<Long> weights = ReportedLoads.sharesOfLog(loads.reportOf(server), orphans);
     transaction.change(
         new ClusterChange.LogBequeathed(server, spans.get(), weights, transaction.wallMicros()));
   }

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.FencedLog.Span;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,16 @@ public final class CheckpointRefs {
 
   public Optional<CheckpointRef> of(IncarnationId server) {
     return Optional.ofNullable(byServer.get(server));
+  }
+
+  /** Every edit before this entry of the server's log is in a run or in a recorded flush. */
+  public long tailEntryOf(IncarnationId server) {
+    return of(server).map(last -> last.place().tailEntry()).orElse(0L);
+  }
+
+  /** What heirs need of a fenced log. */
+  public FencedWalState tailOf(IncarnationId server, List<Span> spans) {
+    return new FencedWalState(server, spans).from(tailEntryOf(server));
   }
 
   List<CheckpointRef> all() {

@@ -29,7 +29,7 @@ public final class ClusterState {
   private final Map<TableId, TableState> tables = new HashMap<>();
   private final Map<String, TableState> tablesByName = new TreeMap<>();
   private final Map<ShardId, ShardState> shards = new HashMap<>();
-  private final Map<IncarnationId, Set<ShardId>> shardsByServer = new HashMap<>();
+  private final Map<IncarnationId, Hosted> shardsByServer = new HashMap<>();
   private final Set<ShardId> quarantined = new TreeSet<>();
   private final ServerRegistry servers = new ServerRegistry();
   private final FileRefCounts files = new FileRefCounts();
@@ -47,8 +47,14 @@ public final class ClusterState {
   private long lastShard;
   private long lastEpoch;
   private long lastIncarnation;
+  private long lastRevision;
   private Waker waker = _ -> {};
   private Waker observer = _ -> {};
+
+  private static final class Hosted {
+    final Set<ShardId> shards = new LinkedHashSet<>();
+    long revision;
+  }
 
   /** The state of a new cluster. */
   public ClusterState() {}
@@ -124,7 +130,10 @@ public final class ClusterState {
     }
   }
 
-  /** Tells {@code next} of the same keys. It may take note, but not look at the state just then. */
+  /**
+   * Tells {@code next} of the same keys, but not of a settled shard whose server dies. It may take
+   * note, but not look at the state just then.
+   */
   public void observe(Waker next) {
     observer = next;
   }
@@ -257,7 +266,17 @@ public final class ClusterState {
 
   /** The shards that a server has or may have open, or that wait for its log to be fenced. */
   public Set<ShardId> shardsOn(IncarnationId server) {
-    return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
+    Hosted hosted = shardsByServer.get(server);
+    return hosted == null ? Set.of() : Collections.unmodifiableSet(hosted.shards);
+  }
+
+  /**
+   * Stays the same for just as long as nothing happens to {@link #shardsOn} a server, but that its
+   * death orphans them. It is not durable.
+   */
+  public long revisionOf(IncarnationId server) {
+    Hosted hosted = shardsByServer.get(server);
+    return hosted == null ? 0 : hosted.revision;
   }
 
   /** The shards that are {@linkplain ShardState#isQuarantined quarantined}, in order of id. */
@@ -325,16 +344,17 @@ public final class ClusterState {
     } else if (before.isQuarantined()) {
       quarantined.remove(after.id());
     }
-    if (before.phase() == Phase.CLOSED) {
-      indexByServer(after);
-    } else if (after.phase() == Phase.CLOSED) {
-      Set<ShardId> hosted = requireNonNull(shardsByServer.get(before.server()));
-      hosted.remove(before.id());
-      if (hosted.isEmpty()) {
-        shardsByServer.remove(before.server());
-      }
+    boolean isOnlyOrphaned =
+        before.assignment().hasLivingOwner()
+            && after.phase() == Phase.RECOVERING
+            && !after.isQuarantined();
+    if (!isOnlyOrphaned) {
+      reindexByServer(before, after);
     }
-    touched(after.id());
+    waker.wake(after.id());
+    if (!(isOnlyOrphaned && before.isSettled() && !before.isOnProbation())) {
+      observer.wake(after.id());
+    }
     if (after.phase() != before.phase() || after.isAtRest()) {
       touched(table.name());
     }
@@ -396,7 +416,23 @@ public final class ClusterState {
 
   private void indexByServer(ShardState shard) {
     if (shard.phase() != Phase.CLOSED) {
-      shardsByServer.computeIfAbsent(shard.server(), _ -> new LinkedHashSet<>()).add(shard.id());
+      Hosted hosted = shardsByServer.computeIfAbsent(shard.server(), _ -> new Hosted());
+      hosted.shards.add(shard.id());
+      hosted.revision = ++lastRevision;
+    }
+  }
+
+  private void reindexByServer(ShardState before, ShardState after) {
+    if (before.phase() == Phase.CLOSED) {
+      indexByServer(after);
+      return;
+    }
+    Hosted hosted = requireNonNull(shardsByServer.get(before.server()));
+    hosted.revision = ++lastRevision;
+    if (after.phase() == Phase.CLOSED
+        && hosted.shards.remove(before.id())
+        && hosted.shards.isEmpty()) {
+      shardsByServer.remove(before.server());
     }
   }
 }

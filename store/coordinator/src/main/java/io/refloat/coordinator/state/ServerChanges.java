@@ -21,7 +21,8 @@ record ServerChanges(ClusterState state) {
       case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
       case ClusterChange.LogSalvaged salvage ->
           state.changeDeadLog(
-              salvage.server(), log -> log.after(salvage, tailEntryOf(log.server())));
+              salvage.server(),
+              log -> log.after(salvage, state.manifests().tailEntryOf(log.server())));
       case ClusterChange.TailCut(var server, long entry) ->
           state.changeDeadLog(server, log -> log.until(entry));
       case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
@@ -75,8 +76,7 @@ record ServerChanges(ClusterState state) {
   }
 
   private void bequeath(RecoveryState recovery, LogBequeathed change) {
-    var log =
-        new FencedWalState(change.server(), change.spans()).from(tailEntryOf(change.server()));
+    FencedWalState log = state.manifests().tailOf(change.server(), change.spans());
     List<ShardId> orphans = recovery.orphans();
     long tailBytes = log.tailBytes();
     double allWeights = change.weights().stream().mapToLong(Long::longValue).sum();
@@ -84,16 +84,9 @@ record ServerChanges(ClusterState state) {
     for (int i = 0; i < orphans.size(); i++) {
       ShardState shard = state.shard(orphans.get(i));
       long bytes = Math.round(tailBytes * (change.weights().get(i) / allWeights));
-      long flushedThrough = shard.assignment().flushedThrough();
-      var bequest =
-          new UnflushedWalRef(log.server(), shard.epoch(), shard.range(), flushedThrough, bytes);
-      state.update(shard.with(shard.contents().with(bequest)).with(shard.assignment().recovered()));
+      state.update(shard.withOwnersLog(bytes).with(shard.assignment().recovered()));
     }
     put(recovery.bequeathed(tailBytes, change.micros()));
-  }
-
-  private long tailEntryOf(IncarnationId server) {
-    return state.manifests().of(server).map(last -> last.place().tailEntry()).orElse(0L);
   }
 
   private RecoveryState recoveryOf(IncarnationId server) {

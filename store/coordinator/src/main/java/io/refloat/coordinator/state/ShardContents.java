@@ -95,8 +95,9 @@ public record ShardContents(
   }
 
   ShardContents with(UnflushedWalRef latest) {
-    return new ShardContents(
-        files, Stream.concat(bequests.stream(), Stream.of(latest)).toList(), filesLostThrough);
+    var all = new ArrayList<>(bequests);
+    all.add(latest);
+    return new ShardContents(files, all, filesLostThrough);
   }
 
   /** With the rows of a range deleted from its files. */

@@ -68,6 +68,13 @@ public record ShardState(
     return phase() == Phase.RECOVERING || !contents.bequests().isEmpty();
   }
 
+  /** With a reference to what its owner has logged and not flushed, of about so many bytes. */
+  public ShardState withOwnersLog(long bytes) {
+    return with(
+        contents.with(
+            new UnflushedWalRef(server(), epoch(), range, assignment.flushedThrough(), bytes)));
+  }
+
   ShardState with(ShardContents other) {
     return new ShardState(id, table, range, other, assignment, goal, version);
   }

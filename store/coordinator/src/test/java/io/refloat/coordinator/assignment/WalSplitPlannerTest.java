@@ -105,7 +105,9 @@ class WalSplitPlannerTest {
 
   private List<Long> splittersOf(int dead) {
     return new WalSplitPlanner(detector, SHORT_TAIL_BYTES)
-        .describe(state, new IncarnationId(dead)).getSplittersList().stream()
+            .describe(state, state.deadLog(new IncarnationId(dead)).orElseThrow())
+            .getSplittersList()
+            .stream()
             .map(Splitter::getIncarnation)
             .toList();
   }

@@ -10,6 +10,7 @@ import io.refloat.procedure.locks.LockRequest;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Transition.Attributed;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,6 +32,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   @Override
   public void change(C change) {
     core.recorder.change(change);
+  }
+
+  @Override
+  public Collection<C> unapplied() {
+    return core.recorder.unapplied();
   }
 
   @Override

@@ -83,6 +83,27 @@ public final class ProcedureExecutor<S, C, E> {
     record(() -> attempt(work), null);
   }
 
+  /** Runs work as {@link io.refloat.procedure.Engine#postAhead} says. */
+  public void postAhead(Consumer<Transaction<S, C, E>> work) {
+    recordAlone(() -> recorder.defer(() -> attempt(work)), null);
+  }
+
+  /** While this holds, only {@link #postAhead} and {@link #catchUp} may do work. */
+  public boolean isBehind() {
+    return recorder.isBehind();
+  }
+
+  /** Applies one change that was logged ahead or, after the last, lets the leader react to all. */
+  public void catchUp() {
+    recordAlone(
+        () -> {
+          if (!recorder.applyNext()) {
+            react();
+          }
+        },
+        null);
+  }
+
   /** Runs work, and puts its reply in the batch. */
   public <R> void transact(Function<Transaction<S, C, E>, R> work, Reply<R> reply) {
     record(() -> recorder.reply(answer(work, reply)), null);
@@ -151,9 +172,20 @@ public final class ProcedureExecutor<S, C, E> {
 
   /** Makes one record of the work and of the leader's reactions to it. */
   private void record(Runnable work, @Nullable ProcedureId author) {
+    recordAlone(
+        () -> {
+          if (isBehind()) {
+            throw new IllegalStateException("the state lacks changes that are in the log");
+          }
+          work.run();
+          react();
+        },
+        author);
+  }
+
+  private void recordAlone(Runnable work, @Nullable ProcedureId author) {
     try {
       work.run();
-      react();
       if (recorder.recordBytes() > MAX_RECORD_BYTES) {
         throw new IllegalStateException("a record has at most " + MAX_RECORD_BYTES + " bytes");
       }

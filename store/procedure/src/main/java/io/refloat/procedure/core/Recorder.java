@@ -4,7 +4,11 @@ import io.refloat.procedure.Waker;
 import io.refloat.procedure.state.BatchWriter;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Transition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 
 /** The core's only way to change the ledger: whatever is applied is also put in the next batch. */
@@ -12,10 +16,12 @@ final class Recorder<S, C, E> {
   private final EngineState<S, C, E> ledger;
   private final Waker waker;
   private final BatchWriter<C> batch;
+  private final Deque<C> unapplied = new ArrayDeque<>();
   private List<C> unseenChanges = new ArrayList<>();
   private List<E> effects = new ArrayList<>();
   private List<Runnable> replies = new ArrayList<>();
   private boolean applying;
+  private boolean deferring;
   private int effectsBeforeRecord;
   private int repliesBeforeRecord;
 
@@ -33,6 +39,42 @@ final class Recorder<S, C, E> {
   void change(C change) {
     checkWhole();
     batch.addChange(change);
+    if (deferring) {
+      unapplied.addLast(change);
+    } else {
+      apply(change);
+    }
+  }
+
+  /** Runs work whose changes are logged, and left for {@link #applyNext}. */
+  void defer(Runnable work) {
+    deferring = true;
+    try {
+      work.run();
+    } finally {
+      deferring = false;
+    }
+  }
+
+  Collection<C> unapplied() {
+    return Collections.unmodifiableCollection(unapplied);
+  }
+
+  /** False if no change was left to apply. */
+  boolean applyNext() {
+    C next = unapplied.pollFirst();
+    if (next != null) {
+      apply(next);
+    }
+    return next != null;
+  }
+
+  /** Whether some change has yet to be applied, or to be taken. */
+  boolean isBehind() {
+    return !unapplied.isEmpty() || !unseenChanges.isEmpty();
+  }
+
+  private void apply(C change) {
     applying = true;
     ledger.change(change, waker);
     applying = false;

@@ -28,6 +28,7 @@ public final class Inbox<S, C, E> implements Engine<S, C, E> {
   private final long generation;
   private final Runnable onWork;
   private final Deque<Consumer<ProcedureExecutor<S, C, E>>> queue = new ArrayDeque<>();
+  private final Deque<Consumer<ProcedureExecutor<S, C, E>>> ahead = new ArrayDeque<>();
   private final Set<Answer<?>> unanswered = new LinkedHashSet<>();
   private @Nullable String resignation;
   private @Nullable String ending;
@@ -56,9 +57,19 @@ public final class Inbox<S, C, E> implements Engine<S, C, E> {
 
   @Override
   public void post(Consumer<Transaction<S, C, E>> work) {
+    add(queue, core -> core.post(work));
+  }
+
+  @Override
+  public void postAhead(Consumer<Transaction<S, C, E>> work) {
+    add(ahead, core -> core.postAhead(work));
+  }
+
+  private void add(
+      Deque<Consumer<ProcedureExecutor<S, C, E>>> line, Consumer<ProcedureExecutor<S, C, E>> work) {
     synchronized (this) {
       if (ending == null) {
-        queue.addLast(core -> core.post(work));
+        line.addLast(work);
       }
     }
     onWork.run();
@@ -79,11 +90,14 @@ public final class Inbox<S, C, E> implements Engine<S, C, E> {
     return Optional.ofNullable(resignation);
   }
 
-  /** Gives the oldest work to the core. False if there was none. */
+  /** Gives the core the work that is next. False if there was none. */
   public boolean deliver(ProcedureExecutor<S, C, E> core) {
     Consumer<ProcedureExecutor<S, C, E>> work;
     synchronized (this) {
-      work = queue.pollFirst();
+      work = ahead.pollFirst();
+      if (work == null) {
+        work = core.isBehind() ? ProcedureExecutor::catchUp : queue.pollFirst();
+      }
     }
     if (work != null) {
       work.accept(core);
@@ -100,6 +114,7 @@ public final class Inbox<S, C, E> implements Engine<S, C, E> {
       abandoned = List.copyOf(unanswered);
       unanswered.clear();
       queue.clear();
+      ahead.clear();
     }
     var failure = new NotActiveException(message);
     abandoned.forEach(answer -> answer.fail(failure));

@@ -148,6 +148,9 @@ final class LeaderLoop<S, C, E> {
     long end = environment.nanos() + TURN_NANOS;
     for (int done = 0; done < WORK_PER_TURN && environment.nanos() - end < 0; done++) {
       boolean delivered = hasRoom(core) && inbox.deliver(core);
+      if (core.isBehind()) {
+        return delivered; // so that no batch or effect waits for the next change to be applied
+      }
       boolean worked = hasRoom(core) && core.work();
       if (!delivered && !worked) {
         return false;

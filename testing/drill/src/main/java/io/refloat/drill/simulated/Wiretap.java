@@ -3,13 +3,16 @@ package io.refloat.drill.simulated;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.silence.SilenceReport;
@@ -36,6 +39,7 @@ final class Wiretap {
   private final Set<Long> epochsClosed = new HashSet<>();
   private final SharedStorage storage;
   private final Environment clock;
+  private final DraftedOpens drafts;
   private final Set<Long> recoveredFromRuns = new HashSet<>();
   private final Set<Long> recoveredUnsplit = new HashSet<>();
   private final Set<Long> recoveredThroughSplitters = new HashSet<>();
@@ -54,6 +58,7 @@ final class Wiretap {
   Wiretap(SharedStorage storage, Environment clock) {
     this.storage = storage;
     this.clock = clock;
+    drafts = new DraftedOpens(clock, Timeouts.DEFAULT);
   }
 
   Reached recoveries() {
@@ -103,7 +108,10 @@ final class Wiretap {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-        Object meant = request instanceof CommandRequest order ? spelledOut(order) : request;
+        Object meant =
+            request instanceof CommandRequest order
+                ? spelledOut(drafts.find(order).orElse(order))
+                : request;
         if (meant instanceof CommandRequest order) {
           overhear(to, order);
         }
@@ -140,6 +148,7 @@ final class Wiretap {
         coldStartListener.run();
       }
       case SilenceReport report when report.getLostCount() > 0 -> quickVerdicts.add(report);
+      case PrepareRequest prepare -> drafts.keep(prepare);
       case RecordManifestRequest _ -> manifestListener.accept(from);
       default -> {}
     }

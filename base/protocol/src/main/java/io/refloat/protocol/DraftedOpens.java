@@ -1,0 +1,87 @@
+package io.refloat.protocol;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.control.Addressee;
+import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.PrepareReply;
+import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.protocol.control.ShardCommand;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The opens that a server has been sent ahead of a fence, so that the command which follows the
+ * fence need only name them. A draft has no epochs, and so can open nothing. For any thread.
+ */
+public final class DraftedOpens {
+  private record Key(Addressee to, long draft) {}
+
+  private final Map<Key, List<ShardCommand>> drafts = new ConcurrentHashMap<>();
+  private final Environment environment;
+  private final Duration keptFor;
+
+  public DraftedOpens(Environment environment, Timeouts timeouts) {
+    this.environment = environment;
+    this.keptFor = timeouts.longestGrace();
+  }
+
+  /** Keeps the request's opens, if it has any. */
+  public PrepareReply keep(PrepareRequest request) {
+    if (request.getDraft() != 0) {
+      var key = new Key(request.getTo(), request.getDraft());
+      drafts.put(key, request.getOpensList());
+      environment.after(keptFor, () -> drafts.remove(key));
+    }
+    return PrepareReply.newBuilder().setKeepsDraft(request.getDraft() != 0).build();
+  }
+
+  /** The request with the commands that it stands for. Throws NOT_FOUND if those are not here. */
+  public CommandRequest expand(CommandRequest request) {
+    return find(request)
+        .orElseThrow(
+            () -> Status.NOT_FOUND.withDescription("the draft is not here").asRuntimeException());
+  }
+
+  /** The same, but empty if those are not here. */
+  public Optional<CommandRequest> find(CommandRequest request) {
+    return request.getDraft() == 0
+        ? Optional.of(request)
+        : Optional.ofNullable(drafts.get(new Key(request.getTo(), request.getDraft())))
+            .map(opens -> spellOut(request, opens));
+  }
+
+  /** The request with {@code opens} in place of their name. */
+  public static CommandRequest spellOut(CommandRequest request, List<ShardCommand> opens) {
+    CommandRequest.Builder whole = request.toBuilder().clearDraft().clearFirstEpoch();
+    long epoch = request.getFirstEpoch();
+    for (ShardCommand open : opens) {
+      whole.addCommands(open.toBuilder().setEpoch(epoch++));
+    }
+    return whole.build();
+  }
+
+  /** The request with just what is to be read ahead, which is the form of cluster version 6. */
+  public static PrepareRequest withoutDraft(PrepareRequest request) {
+    PrepareRequest.Builder reads = request.toBuilder().clearOpens().clearDraft();
+    for (ShardCommand command : request.getOpensList()) {
+      Open open = command.getOpen();
+      for (Bequest bequest : open.getBequestsList()) {
+        if (bequest.getDeadIncarnation() == request.getOwner()) {
+          reads
+              .addEpochsBuilder()
+              .setEpoch(bequest.getEpoch())
+              .setFlushedThrough(bequest.getFlushedThrough());
+        }
+      }
+      open.getFilesList().stream().filter(it -> !it.getGivenUp()).forEach(reads::addFiles);
+    }
+    return reads.build();
+  }
+}

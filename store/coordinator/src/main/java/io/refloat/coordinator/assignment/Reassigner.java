@@ -1,0 +1,150 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.PlacementGate;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FencedWalState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.LoggedState;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.procedure.Transaction;
+import io.refloat.storage.FencedLog.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Gives a fenced server's shards to the heirs that were planned for them, at a cost that does not
+ * grow with the shards. It writes the same changes as placing them in turn would, but {@linkplain
+ * io.refloat.procedure.Engine#postAhead ahead of the state}. The heirs get their commands as soon
+ * as that record is durable, and open the shards while the core applies it.
+ */
+public final class Reassigner {
+  /** With a longer tail it is replay that sets the blackout, and a plan has not weighed that. */
+  private static final long LONGEST_TAIL_BYTES = 16 << 20;
+
+  private final Term term;
+  private final HeirPlanner planner;
+  private final PlacementGate gate;
+  private final CommandDispatcher commands;
+  private final FailureDetector detector;
+  private final BiPredicate<ClusterState, IncarnationId> isFit;
+  private volatile Consumer<List<Reassignment>> listener = _ -> {};
+
+  Reassigner(
+      Term term,
+      HeirPlanner planner,
+      PlacementGate gate,
+      CommandDispatcher commands,
+      FailureDetector detector,
+      BiPredicate<ClusterState, IncarnationId> isFit) {
+    this.term = term;
+    this.planner = planner;
+    this.gate = gate;
+    this.commands = commands;
+    this.detector = detector;
+    this.isFit = isFit;
+  }
+
+  /**
+   * Has {@code next} told of each dead server's heirs after their commands, off the core's thread.
+   */
+  public void onReassigned(Consumer<List<Reassignment>> next) {
+    listener = next;
+  }
+
+  /** Has heirs read ahead for the shards of these servers, which may be dead. For any thread. */
+  public void prepareForLossOf(Predicate<ServerState> isLost) {
+    term.engine().postAhead(transaction -> prepare(transaction, isLost));
+  }
+
+  /** Goes on with work that was posted ahead, once no plan for the server is being worked out. */
+  public void whenPlanned(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      Consumer<Transaction<ClusterState, ClusterChange, Effect>> work) {
+    CompletableFuture<?> planned = planner.planned(server);
+    if (planned.isDone()) {
+      work.accept(transaction);
+    } else {
+      planned.whenComplete((_, _) -> term.engine().postAhead(work));
+    }
+  }
+
+  /**
+   * For work that was posted ahead, once the log of {@code dead} has been fenced. Does nothing, and
+   * says so, unless there is a plan that still holds.
+   */
+  public boolean reassign(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId dead,
+      List<Span> spans) {
+    ClusterState state = transaction.state();
+    var logged = new LoggedState(state, transaction.unapplied());
+    FencedWalState log = state.manifests().tailOf(dead, spans);
+    HeirPlan plan = planner.take(dead, logged).orElse(null);
+    if (plan == null || !logged.needsFence(dead) || log.tailBytes() > LONGEST_TAIL_BYTES) {
+      return false;
+    }
+    transaction.change(
+        new ClusterChange.LogBequeathed(dead, spans, plan.sharesOfLog(), transaction.wallMicros()));
+    var byFirstEpoch = new TreeMap<Long, HeirPlan.Part>();
+    long epoch = logged.nextEpoch();
+    for (HeirPlan.Part part : plan.parts()) {
+      IncarnationId heir = part.heir().incarnation();
+      if (logged.isLiving(heir) && detector.isResponsive(heir) && isFit.test(state, heir)) {
+        transaction.change(new ClusterChange.ShardsAssigned(heir, part.ids()));
+        byFirstEpoch.put(epoch, part);
+        epoch += part.ids().size();
+      }
+    }
+    Runnable calls = commands.prepareOpens(state, log, plan, byFirstEpoch);
+    transaction.send(
+        new Effect.Start(
+            () -> term.environment().start("command", () -> tell(calls, byFirstEpoch))));
+    return true;
+  }
+
+  private void tell(Runnable calls, Map<Long, HeirPlan.Part> byFirstEpoch) {
+    calls.run();
+    var news = new ArrayList<Reassignment>();
+    byFirstEpoch.forEach((epoch, it) -> news.add(new Reassignment(it.heir(), it.shards(), epoch)));
+    listener.accept(news);
+  }
+
+  private void prepare(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, Predicate<ServerState> isLost) {
+    ClusterState state = transaction.state();
+    var logged = new LoggedState(state, transaction.unapplied());
+    List<IncarnationId> owners =
+        state.servers().latest().stream()
+            .filter(isLost)
+            .map(ServerState::incarnation)
+            .filter(
+                it -> planner.needsPlan(state, it) && logged.isAtRevision(it, state.revisionOf(it)))
+            .toList();
+    if (owners.isEmpty() || ClusterVersion.V6.isAfter(state.version().active())) {
+      return;
+    }
+    // A new coordinator has yet to hear from some, but will have by the time of the fences.
+    List<ServerState> survivors =
+        state.servers().latest().stream()
+            .filter(it -> it.stage() == ServerState.Stage.LIVE && !isLost.test(it))
+            .filter(it -> logged.isLiving(it.incarnation()) && isFit.test(state, it.incarnation()))
+            .toList();
+    int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
+    // After the loss of most servers, more will probably be back by then.
+    if (2 * online >= state.shards().size() && !gate.candidates(state, term.nanos()).isEmpty()) {
+      planner.plan(transaction, owners, survivors);
+    }
+  }
+}
