@@ -6,9 +6,6 @@ import static java.time.Duration.ofSeconds;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.core.Term;
-import io.refloat.coordinator.core.TermMetrics;
-import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.state.ClusterChange;
@@ -18,13 +15,11 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
-import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
-import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.runner.Runner;
@@ -86,13 +81,13 @@ final class ReassignmentBenchmark implements Network {
   private ReassignmentBenchmark(int servers) {
     this.servers = servers;
     storage.inject(this::fateOf);
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var settings = BareLeader.SETTINGS;
     var runner =
         Runner.start(
             environment,
             storage,
             new ClusterDomain(),
-            it -> lead(it, settings),
+            this::lead,
             settings.log(settings.advertised()));
     runner.whenActive().join();
     engine = runner.engine();
@@ -107,18 +102,8 @@ final class ReassignmentBenchmark implements Network {
     }
   }
 
-  private CoordinatorLeader lead(
-      Engine<ClusterState, ClusterChange, Effect> core, CoordinatorSettings settings) {
-    var metrics = new TermMetrics(environment.metrics());
-    leader.complete(
-        new CoordinatorLeader(
-            new Term(core, environment, this, storage, settings.timeouts(), silence, metrics),
-            settings,
-            new Timekeeping.Host(new ProcessClocks(environment), "c", List::of),
-            List::of,
-            new ClusterTopology(storage, List::of),
-            _ -> {},
-            () -> {}));
+  private CoordinatorLeader lead(Engine<ClusterState, ClusterChange, Effect> core) {
+    leader.complete(BareLeader.of(core, environment, this, storage, silence));
     return leader.join();
   }
 

@@ -23,6 +23,30 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RecoveryTest {
   @Test
+  void anHeirThatHasLostItsDraftIsSentTheWholeOpens() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          long lastEpoch = cluster.image().counters().epoch();
+          cluster
+              .active()
+              .storage()
+              .inject(
+                  (call, _) ->
+                      new Faults.Fate.Succeed(
+                          Duration.ofMillis(call == Faults.Call.FENCE ? 200 : 1), Duration.ZERO));
+          cluster.servers.getFirst().node.kill();
+          cluster.sleep(Duration.ofMillis(100));
+          cluster.servers.forEach(SimulatedServer::forgetDrafts);
+
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(1));
+          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch + 6);
+        });
+  }
+
+  @Test
   void eachHeirOfALostRackLooksThroughOneLog() {
     SimulatedCluster.run(
         1,

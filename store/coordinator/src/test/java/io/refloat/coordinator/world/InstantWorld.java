@@ -3,6 +3,7 @@ package io.refloat.coordinator.world;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
@@ -16,6 +17,8 @@ import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.protocol.silence.SilenceReport;
 import io.refloat.protocol.version.GetVersionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +41,9 @@ public final class InstantWorld implements Environment, Network {
   /** Otherwise a recovery is over before any waiting step has seen it. */
   public boolean fencesTakeAMoment;
 
+  /** Whether all work on other threads waits, as a fence may. */
+  public boolean threadsTakeAMoment;
+
   private final VersionGate version =
       new VersionGate(VersionRange.of(5, ClusterVersion.NEWEST.number() + 1));
   private final Map<Address, StandIn> servers = new HashMap<>();
@@ -56,6 +62,13 @@ public final class InstantWorld implements Environment, Network {
     due.forEach(Runnable::run);
   }
 
+  /** Answers any one of the calls that are being held. */
+  public void answerOne(RandomGenerator choice) {
+    if (!heldCalls.isEmpty()) {
+      heldCalls.remove(choice.nextInt(heldCalls.size())).run();
+    }
+  }
+
   @Override
   @SuppressWarnings("unchecked") // each kind of request has its own kind of reply
   public <Q, R> CompletableFuture<R> call(
@@ -64,7 +77,12 @@ public final class InstantWorld implements Environment, Network {
     var reply = new CompletableFuture<R>();
     switch (request) {
       case CommandRequest command -> {
-        CommandReply results = server.command(command);
+        CommandReply results;
+        try {
+          results = server.command(command);
+        } catch (StatusRuntimeException fromADeposedCoordinator) {
+          return CompletableFuture.failedFuture(fromADeposedCoordinator);
+        }
         boolean working =
             results.getResultsList().stream()
                 .anyMatch(result -> result.getState() == CommandResult.State.WORKING);
@@ -74,6 +92,7 @@ public final class InstantWorld implements Environment, Network {
           answer(
               attend.getWaitMillis() > 0,
               () -> reply.complete((R) AttendReply.getDefaultInstance()));
+      case SilenceReport _, PrepareRequest _ -> {}
       case GetVersionRequest _ -> reply.complete((R) NodeVersions.of(version()));
       default -> throw new IllegalArgumentException("no server answers " + method);
     }
@@ -124,7 +143,7 @@ public final class InstantWorld implements Environment, Network {
 
   @Override
   public Thread start(String name, Runnable work) {
-    answer(fencesTakeAMoment && name.startsWith("fence"), work);
+    answer(threadsTakeAMoment || (fencesTakeAMoment && name.startsWith("fence")), work);
     return Thread.currentThread();
   }
 

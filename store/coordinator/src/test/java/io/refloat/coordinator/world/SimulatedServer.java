@@ -1,9 +1,13 @@
 package io.refloat.coordinator.world;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
@@ -56,6 +60,7 @@ public final class SimulatedServer {
   private final World world;
   private final Address address;
   private final ActiveCoordinator coordinator;
+  private DraftedOpens drafts;
   private @Nullable StandIn current;
 
   public SimulatedServer(World world, SimulatedNode node, String rack, List<Address> coordinators) {
@@ -65,11 +70,13 @@ public final class SimulatedServer {
     this.rack = rack;
     this.address = new Address(name, 1);
     this.coordinator = new ActiveCoordinator(coordinators, node.network(), node);
+    drafts = new DraftedOpens(node, Timeouts.DEFAULT);
     node.network()
         .listen(
             address,
             new Routes()
-                .addBlocking(HostingGrpc.getCommandMethod(), node, this::command)
+                .add(HostingGrpc.getPrepareMethod(), it -> completedFuture(drafts.keep(it)))
+                .addBlocking(HostingGrpc.getCommandMethod(), node, it -> command(drafts.expand(it)))
                 .addBlocking(HostingGrpc.getAttendMethod(), node, this::attend));
     node.start("main", this::live);
   }
@@ -80,6 +87,10 @@ public final class SimulatedServer {
       throw Status.FAILED_PRECONDITION.asRuntimeException();
     }
     return current;
+  }
+
+  public void forgetDrafts() {
+    drafts = new DraftedOpens(node, Timeouts.DEFAULT);
   }
 
   private void live() {

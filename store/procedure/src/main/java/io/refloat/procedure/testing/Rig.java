@@ -86,11 +86,16 @@ public final class Rig<S, C, E> {
 
   /** Works until there is something to log or release; empty if nothing is left to do for now. */
   public Optional<Batch<E>> next() {
-    while (!current.core.hasOutput()) {
+    return next(Long.MAX_VALUE);
+  }
+
+  /** The same, but also empty once so many pieces of work have given nothing. */
+  public Optional<Batch<E>> next(long mostWork) {
+    for (long done = 0; !current.core.hasOutput(); done++) {
       try {
         if (current.inbox.resignation().isPresent()) {
           crash();
-        } else if (!current.work()) {
+        } else if (done == mostWork || !current.work()) {
           return Optional.empty();
         }
       } catch (StateLostException e) {

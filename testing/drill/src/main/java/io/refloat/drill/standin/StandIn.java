@@ -2,8 +2,10 @@ package io.refloat.drill.standin;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
@@ -18,7 +20,6 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.MembershipGrpc;
-import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.probes.ProbePort;
@@ -44,6 +45,7 @@ public final class StandIn implements AutoCloseable {
       CommandResult.newBuilder().setState(CommandResult.State.DONE).build();
 
   private final Environment environment = Environment.system();
+  private final DraftedOpens drafts = new DraftedOpens(environment, Timeouts.DEFAULT);
   private final String name;
   private final String rack;
   private final Manner manner;
@@ -73,9 +75,9 @@ public final class StandIn implements AutoCloseable {
     this.coordinator = coordinator;
     var routes =
         new Routes()
-            .add(HostingGrpc.getCommandMethod(), ask -> silent ? never() : obey(ask))
+            .add(HostingGrpc.getCommandMethod(), ask -> silent ? never() : obey(drafts.expand(ask)))
             .add(HostingGrpc.getAttendMethod(), ask -> silent ? never() : attend(ask))
-            .add(HostingGrpc.getPrepareMethod(), _ -> answer(PrepareReply.getDefaultInstance()))
+            .add(HostingGrpc.getPrepareMethod(), ask -> answer(drafts.keep(ask)))
             .add(
                 SilenceGrpc.getReportMethod(),
                 _ -> answer(SilenceReportReply.getDefaultInstance()));
