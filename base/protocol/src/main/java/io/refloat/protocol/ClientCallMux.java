@@ -5,6 +5,7 @@ import io.grpc.ClientCall;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * later than its first call's, and takes further calls only while that leaves them their whole
  * timeout. So no call needs a timer, and gRPC frees whatever waits at either end for a silent peer.
  */
-final class ClientCallMux extends ClientCall.Listener<Answered> {
+final class ClientCallMux extends ClientCall.Listener<Answered> implements CallFrames.Receiver {
   /**
    * A timeout may be longer by one part in this many, which is also how long a stream takes calls.
    * With hundreds of servers, a client makes only a few calls a second on each stream.
@@ -28,14 +29,24 @@ final class ClientCallMux extends ClientCall.Listener<Answered> {
 
   private final ClientCall<Asked, Answered> call;
   private final Deadline deadline;
+  private final long token = Environment.system().random().nextLong();
+  private final Map<Long, CallFrames.Receiver> streams;
+  private final Runnable onFrame;
   private final Map<Long, CompletableFuture<ByteString>> unanswered = new ConcurrentHashMap<>();
 
   // Guarded by this, as is sending.
   private long asked;
   private boolean retired;
+  private @Nullable CallFrames frames;
   private @Nullable Status failure;
 
-  private ClientCallMux(ClientCall<Asked, Answered> call, Deadline deadline) {
+  private ClientCallMux(
+      ClientCall<Asked, Answered> call,
+      Deadline deadline,
+      Map<Long, CallFrames.Receiver> streams,
+      Runnable onFrame) {
+    this.streams = streams;
+    this.onFrame = onFrame;
     this.call = call;
     this.deadline = deadline;
   }
@@ -45,10 +56,20 @@ final class ClientCallMux extends ClientCall.Listener<Answered> {
     return Deadline.after(withLeeway(timeout), TimeUnit.NANOSECONDS);
   }
 
-  /** Starts {@code call}, which has {@code deadline}. */
-  static ClientCallMux open(ClientCall<Asked, Answered> call, Deadline deadline) {
-    var stream = new ClientCallMux(call, deadline);
-    call.start(stream, new Metadata());
+  /**
+   * Starts {@code call}, which has {@code deadline}, and is among {@code streams} until it ends.
+   */
+  static ClientCallMux open(
+      ClientCall<Asked, Answered> call,
+      Deadline deadline,
+      Map<Long, CallFrames.Receiver> streams,
+      Runnable onFrame) {
+    var stream = new ClientCallMux(call, deadline, streams, onFrame);
+    var headers = new Metadata();
+    if (Integer.getInteger("x.frames", 1) == 1) // X
+    headers.put(CallFrames.TOKEN, Long.toString(stream.token));
+    streams.put(stream.token, stream);
+    call.start(stream, headers);
     call.request(Integer.MAX_VALUE);
     return stream;
   }
@@ -68,14 +89,33 @@ final class ClientCallMux extends ClientCall.Listener<Answered> {
     }
     var reply = new CompletableFuture<ByteString>();
     unanswered.put(++asked, reply);
-    call.sendMessage(Asked.newBuilder().setNumber(asked).setRequest(request).build());
+    if (frames == null || !frames.trySend(token, asked, request)) {
+      call.sendMessage(Asked.newBuilder().setNumber(asked).setRequest(request).build());
+    }
     return reply;
   }
 
   /** Takes no more calls, and ends once those that it has are answered. Called at most once. */
   synchronized void retire() {
     retired = true;
-    call.halfClose();
+    if (frames == null) {
+      call.halfClose();
+    } else {
+      frames.afterSending(call::halfClose);
+    }
+  }
+
+  @Override
+  public void onFrame(CallFrames via, long number, ByteString message) {
+    onFrame.run();
+    CompletableFuture<ByteString> reply = unanswered.remove(number);
+    if (reply != null) {
+      reply.complete(message);
+    } else if (number == CallFrames.OFFER) {
+      synchronized (this) {
+        frames = via;
+      }
+    }
   }
 
   @Override
@@ -96,6 +136,7 @@ final class ClientCallMux extends ClientCall.Listener<Answered> {
   /** A stream that never connected has carried nothing, so its failure is true of every call. */
   @Override
   public void onClose(Status status, Metadata trailers) {
+    streams.remove(token);
     Status why = GrpcNetwork.failureOf(status);
     synchronized (this) {
       failure = why;

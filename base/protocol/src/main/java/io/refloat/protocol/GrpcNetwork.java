@@ -6,11 +6,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.Context;
-import io.grpc.Deadline;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
@@ -71,14 +67,15 @@ public final class GrpcNetwork implements Network {
   private static final int MAX_CALLS_PER_CONNECTION = 16_384;
   private static final Duration KEEP_ALIVE = Duration.ofSeconds(10);
 
-  private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Address, PeerCalls> peers = new ConcurrentHashMap<>();
+  private final Map<Long, CallFrames.Receiver> streams = new ConcurrentHashMap<>();
   private final Optional<TlsCredentials> tls;
   private final Metrics metrics;
   private final VersionGate version;
   private final ClusterGuard guard;
   private final PeerPaths paths;
-  private final LoopConnections<Peer> loopConnections =
-      new LoopConnections<>(this::openOnLoop, Peer::new);
+  private final LoopConnections<PeerCalls> loopConnections =
+      new LoopConnections<>(this::openOnLoop, channel -> new PeerCalls(channel, streams, () -> {}));
   private volatile Set<Address> controlPeers = Set.of();
   private volatile @Nullable ProbePort probes;
   private volatile boolean portHasOwnLoops;
@@ -115,8 +112,9 @@ public final class GrpcNetwork implements Network {
     return peer(to).newCall(method, CallOptions.DEFAULT);
   }
 
-  private Peer peer(Address address) {
-    return peers.computeIfAbsent(address, it -> new Peer(paths.to(it)));
+  private PeerCalls peer(Address address) {
+    return peers.computeIfAbsent(
+        address, it -> new PeerCalls(paths.to(it), streams, paths.signOfLife(it)));
   }
 
   @Override
@@ -130,7 +128,7 @@ public final class GrpcNetwork implements Network {
     if (!CallStreams.shares(method, version)
         || !(request instanceof MessageLite)
         || LargeRequestAdmission.isLarge(request)) {
-      return callAlone(peer(to), method, request, timeout);
+      return peer(to).callAlone(method, request, timeout);
     }
     return ask(to, method, CallStreams.encode(request), timeout)
         .thenApply(reply -> CallStreams.decode(method.getResponseMarshaller(), reply));
@@ -139,7 +137,7 @@ public final class GrpcNetwork implements Network {
   private CompletableFuture<ByteString> ask(
       Address to, MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
     boolean mayBeNear = CallStreams.mayUseClientsLoops(method) && !paths.isRelayed(to);
-    Peer near = mayBeNear ? loopConnections.ofThisLoop(to) : null;
+    PeerCalls near = mayBeNear ? loopConnections.ofThisLoop(to) : null;
     if (near == null) {
       return peer(to).ask(method, request, timeout);
     }
@@ -151,25 +149,6 @@ public final class GrpcNetwork implements Network {
                 loopConnections.drop(near);
               }
             });
-  }
-
-  private static <Q, R> CompletableFuture<R> callAlone(
-      Peer peer, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    ClientCall<Q, R> call = peer.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
-    var reply = new CompletableFuture<R>();
-    call.start(new ReplyListener<>(reply), LargeRequestAdmission.announce(request));
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
-    reply.whenComplete(
-        (value, failure) -> {
-          // gRPC would go on sending a request that has been refused, with its retries queued
-          // behind.
-          if (reply.isCancelled() || (failure != null && LargeRequestAdmission.isLarge(request))) {
-            call.cancel("abandoned by the caller", null);
-          }
-        });
-    return reply;
   }
 
   @Override
@@ -187,7 +166,7 @@ public final class GrpcNetwork implements Network {
             .map(paths::notingIntroductions)
             .toList();
     Server server =
-        serverFor(address, UnaryOperator.identity())
+        serverFor(address, it -> Negotiators.preparing(it, CallFrames::serve))
             .intercept(Callers.NOTING)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
@@ -325,7 +304,7 @@ public final class GrpcNetwork implements Network {
   }
 
   private ManagedChannel openChannel(Address socket, Address peer) {
-    NettyChannelBuilder builder = channelFor(socket, tls);
+    NettyChannelBuilder builder = channelFor(socket);
     if (controlPeers.contains(peer)) {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
     } else if (lendsLoops) {
@@ -336,7 +315,7 @@ public final class GrpcNetwork implements Network {
 
   private ManagedChannel openOnLoop(Address peer, EventLoop loop) {
     NettyChannelBuilder builder =
-        channelFor(peer, tls)
+        channelFor(peer)
             .eventLoopGroup(loop)
             .channelType(EventLoops.Serving.OUTGOING)
             .idleTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
@@ -363,14 +342,11 @@ public final class GrpcNetwork implements Network {
     return NameWatch.build(socket.host(), builder::addTransportFilter, builder::build);
   }
 
-  private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {
-    if (tls.isEmpty()) {
-      return NettyChannelBuilder.forAddress(
-          address.host(), address.port(), InsecureChannelCredentials.create());
-    }
-    ChannelCredentials credentials = Negotiators.forCalling(tls.get());
-    return NettyChannelBuilder.forAddress(address.host(), address.port(), credentials)
-        .overrideAuthority(TlsCredentials.NODE_HOST_NAME);
+  private NettyChannelBuilder channelFor(Address address) {
+    ChannelCredentials credentials =
+        Negotiators.forCalling(tls, (pipeline, http2) -> CallFrames.call(pipeline, http2, streams));
+    var builder = NettyChannelBuilder.forAddress(address.host(), address.port(), credentials);
+    return tls.isEmpty() ? builder : builder.overrideAuthority(TlsCredentials.NODE_HOST_NAME);
   }
 
   @Override
@@ -441,7 +417,7 @@ public final class GrpcNetwork implements Network {
       var twin = CallStreams.twinOf(route.method());
       service.addMethod(
           RequestScreen.of(twin, memory).guard(twin),
-          (call, headers) -> new ServerCallMux<>(call, route, screen));
+          (call, headers) -> new ServerCallMux<>(call, route, screen, headers));
     }
   }
 
@@ -463,68 +439,5 @@ public final class GrpcNetwork implements Network {
                 caller.onCompleted();
               }
             });
-  }
-
-  private static final class Peer {
-    final Channel channel;
-    private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
-
-    Peer(Channel channel) {
-      this.channel = channel;
-    }
-
-    <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-      // A call made while answering another must not inherit its deadline or end with it.
-      Context answering = Context.ROOT.attach();
-      try {
-        return channel.newCall(method, options);
-      } finally {
-        Context.ROOT.detach(answering);
-      }
-    }
-
-    CompletableFuture<ByteString> ask(
-        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
-      ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
-      CompletableFuture<ByteString> reply =
-          current == null ? null : current.tryAsk(request, timeout);
-      return reply == null ? askOnNewStream(method, request, timeout) : reply;
-    }
-
-    private CompletableFuture<ByteString> askOnNewStream(
-        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
-      Deadline deadline = ClientCallMux.deadlineFor(timeout);
-      var options = CallOptions.DEFAULT.withDeadline(deadline);
-      var stream = ClientCallMux.open(newCall(CallStreams.twinOf(method), options), deadline);
-      CompletableFuture<ByteString> reply = stream.ask(request);
-      ClientCallMux replaced = streamsByMethod.put(method.getFullMethodName(), stream);
-      if (replaced != null) {
-        replaced.retire();
-      }
-      return reply;
-    }
-  }
-
-  private static final class ReplyListener<R> extends ClientCall.Listener<R> {
-    private final CompletableFuture<R> reply;
-    private @Nullable R message;
-
-    ReplyListener(CompletableFuture<R> reply) {
-      this.reply = reply;
-    }
-
-    @Override
-    public void onMessage(R message) {
-      this.message = message;
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      if (status.isOk() && message != null) {
-        reply.complete(message);
-      } else {
-        reply.completeExceptionally(failureOf(status).asRuntimeException());
-      }
-    }
   }
 }

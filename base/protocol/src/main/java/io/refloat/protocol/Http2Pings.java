@@ -1,11 +1,7 @@
 package io.refloat.protocol;
 
-import io.grpc.Attributes;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
-import io.grpc.netty.InternalProtocolNegotiationEvent;
-import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
@@ -37,24 +33,7 @@ final class Http2Pings extends Http2FrameListenerDecorator implements CallerPing
   static void offer(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
     var pings = new Http2Pings(pipeline, http2);
     http2.decoder().frameListener(pings);
-    pipeline.addFirst(
-        new ChannelInboundHandlerAdapter() {
-          @Override
-          public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof ProtocolNegotiationEvent start) {
-              context.fireUserEventTriggered(pings.addTo(start));
-              pipeline.remove(this);
-            } else {
-              context.fireUserEventTriggered(event);
-            }
-          }
-        });
-  }
-
-  private ProtocolNegotiationEvent addTo(ProtocolNegotiationEvent start) {
-    Attributes given = InternalProtocolNegotiationEvent.getAttributes(start);
-    return InternalProtocolNegotiationEvent.withAttributes(
-        start, given.toBuilder().set(OF_CONNECTION, this).build());
+    Negotiators.attach(pipeline, OF_CONNECTION, pings);
   }
 
   @Override

@@ -1,31 +1,46 @@
 package io.refloat.protocol;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's end of a stream that calls share. It answers each as soon as its handler has, and
  * reads no further request while the caller is not taking its answers.
  */
-final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
+final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
+    implements CallFrames.Receiver {
   /** The caller is not taking its answers once so much of them waits to be sent. */
   private static final int MOST_UNSENT_BYTES = 64 << 10;
 
   private final ServerCall<Screened<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
   private final RequestScreen<Q> screen;
+  private final Context context = Context.current();
+  private final StreamGuard guard = StreamGuard.current();
 
-  // Used only in gRPC's callbacks, which come one at a time.
+  /** Null unless the caller has named the stream by a token. */
+  private final @Nullable CallFrames frames;
+
+  private final long token;
+
+  // Used only on the connection's thread.
+  private final Queue<Asked> unreadFrames = new ArrayDeque<>(0);
   private boolean reading = true;
   private long received;
 
@@ -40,13 +55,20 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
   ServerCallMux(
       ServerCall<Screened<Asked>, Answered> call,
       Routes.Route<Q, R> route,
-      RequestScreen<Q> screen) {
+      RequestScreen<Q> screen,
+      Metadata headers) {
     this.screen = screen;
     this.call = call;
     this.route = route;
     call.setOnReadyThreshold(1); // so that "ready" means that everything has been sent
     call.sendHeaders(new Metadata());
     call.request(1);
+    Long named = Longs.tryParse(Objects.requireNonNullElse(headers.get(CallFrames.TOKEN), ""));
+    token = named == null ? 0 : named;
+    frames = named == null ? null : call.getAttributes().get(CallFrames.OF_CONNECTION);
+    if (frames != null) {
+      frames.offer(token, this);
+    }
   }
 
   @Override
@@ -59,19 +81,62 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
       end(e.getStatus());
       return;
     }
-    long number = asked.getNumber();
-    CompletableFuture<R> answered = route.answerScreened(screen.parse(asked.getRequest()));
-    CompletableFuture<Boolean> sent = StreamGuard.track(answered);
+    answer(asked.getNumber(), asked.getRequest(), null);
+    reading = false;
+    readIfAnswersAreTaken();
+  }
+
+  /** Frames have no flow control, so those that must wait do so here. */
+  @Override
+  public void onFrame(CallFrames via, long number, ByteString request) {
+    if (unreadFrames.isEmpty() && areAnswersTaken()) {
+      answer(number, request, via);
+    } else if (guard.holdFrame(request.size())) {
+      unreadFrames.add(Asked.newBuilder().setNumber(number).setRequest(request).build());
+    }
+  }
+
+  private void answer(long number, ByteString request, @Nullable CallFrames via) {
+    CompletableFuture<R> answered;
+    Context before = context.attach();
+    try {
+      answered = route.answerScreened(screen.parse(request));
+    } finally {
+      context.detach(before);
+    }
+    CompletableFuture<Boolean> sent = guard.sentOf(answered);
     long serial = ++received; // not the caller's number, which it may have used twice
     synchronized (this) {
       unanswered.put(serial, sent);
     }
-    answered
-        .thenApply(reply -> Answered.newBuilder().setReply(CallStreams.encode(reply)))
-        .exceptionally(this::refusalFor)
-        .thenAccept(answer -> send(answer.setNumber(number).build(), serial, sent));
-    reading = false;
-    readIfAnswersAreTaken();
+    answered.whenComplete(
+        (reply, failure) -> {
+          Answered.Builder answer = encode(reply, failure);
+          if (via != null
+              && answer.getCode() == 0
+              && via.trySend(token, number, answer.getReply())) {
+            noteAnswered(serial);
+            sent.complete(true);
+          } else {
+            guard.countUnsent(answered, reply, sent);
+            send(answer.setNumber(number).build(), serial, sent);
+          }
+        });
+  }
+
+  private Answered.Builder encode(@Nullable R reply, @Nullable Throwable failure) {
+    try {
+      return failure != null
+          ? refusalFor(failure)
+          : Answered.newBuilder().setReply(CallStreams.encode(Objects.requireNonNull(reply)));
+    } catch (RuntimeException e) {
+      return refusalFor(e);
+    }
+  }
+
+  private synchronized void noteAnswered(long serial) {
+    unanswered.remove(serial);
+    closeIfDone();
   }
 
   @Override
@@ -92,6 +157,10 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
 
   @Override
   public void onComplete() {
+    if (frames != null) {
+      frames.forget(token, this);
+      unreadFrames.clear();
+    }
     takeSent(true).forEach(sent -> sent.complete(true));
   }
 
@@ -117,8 +186,7 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
         unsent.add(sent);
         unsentBytes += UnsentReplies.bytesHeldBy(answer);
       }
-      unanswered.remove(serial);
-      closeIfDone();
+      noteAnswered(serial);
     }
     if (!queued) {
       sent.complete(true);
@@ -137,19 +205,30 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>> {
   }
 
   private void readIfAnswersAreTaken() {
-    boolean taken;
-    synchronized (this) {
-      taken = unsentBytes < MOST_UNSENT_BYTES;
+    while (!unreadFrames.isEmpty() && areAnswersTaken()) {
+      Asked asked = unreadFrames.remove();
+      if (unreadFrames.isEmpty()) {
+        guard.releaseFrames();
+      }
+      answer(asked.getNumber(), asked.getRequest(), frames);
     }
-    if (!reading && taken) {
+    if (!reading && areAnswersTaken()) {
       reading = true;
       call.request(1);
     }
   }
 
+  private synchronized boolean areAnswersTaken() {
+    return unsentBytes < MOST_UNSENT_BYTES;
+  }
+
   private void closeIfDone() {
     if (allAsked && unanswered.isEmpty()) {
-      end(Status.OK);
+      if (frames == null) {
+        end(Status.OK);
+      } else {
+        frames.afterSending(() -> end(Status.OK));
+      }
     }
   }
 

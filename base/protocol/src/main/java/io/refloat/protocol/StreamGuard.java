@@ -35,16 +35,24 @@ final class StreamGuard extends ServerStreamTracer {
   private static final long UNSENT_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 4, BufferShares.UNSENT);
 
+  private static final long UNREAD_FRAME_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final HeldBytes arriving;
+  private final HeldBytes unreadFrames;
   private final boolean unary;
   private final UnsentReplies unsent;
   private volatile Context.@Nullable CancellableContext call;
   private volatile boolean over;
 
+  /** Used only on the connection's thread. */
+  private long frameBytes;
+
   /** Of the message that is arriving. */
   private final AtomicLong ownBytes = new AtomicLong();
 
-  private StreamGuard(HeldBytes arriving, boolean unary, UnsentReplies unsent) {
+  private StreamGuard(
+      HeldBytes arriving, HeldBytes unreadFrames, boolean unary, UnsentReplies unsent) {
+    this.unreadFrames = unreadFrames;
     this.unsent = unsent;
     this.unary = unary;
     this.arriving = arriving;
@@ -68,13 +76,15 @@ final class StreamGuard extends ServerStreamTracer {
     String complaint = "too many requests are unfinished";
     var fromClients = new HeldBytes(roomForClients(routes), complaint, Environment.system());
     var fromNodes = new HeldBytes(2 * BufferShares.ARRIVING, complaint, Environment.system());
+    var framesOfClients = new HeldBytes(UNREAD_FRAME_BYTES, complaint, Environment.system());
+    var framesOfNodes = new HeldBytes(UNREAD_FRAME_BYTES, complaint, Environment.system());
     var toNodes = new UnsentReplies(UNSENT_BYTES);
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
         return AccessPolicy.leastRoleFor(method) == AccessRole.NODE
-            ? new StreamGuard(fromNodes, unary.contains(method), toNodes)
-            : new StreamGuard(fromClients, unary.contains(method), toClients);
+            ? new StreamGuard(fromNodes, framesOfNodes, unary.contains(method), toNodes)
+            : new StreamGuard(fromClients, framesOfClients, unary.contains(method), toClients);
       }
     };
   }
@@ -95,8 +105,7 @@ final class StreamGuard extends ServerStreamTracer {
    * Called in one of a guarded call's callbacks. The result tells how much of its request is here.
    */
   static LongSupplier arrivalOfCurrent() {
-    StreamGuard guard = Objects.requireNonNull(CURRENT.get());
-    return guard.ownBytes::get;
+    return current().ownBytes::get;
   }
 
   /**
@@ -104,23 +113,65 @@ final class StreamGuard extends ServerStreamTracer {
    * reply} has been sent, and the call is reset if the handler abandons it first.
    */
   static CompletableFuture<Boolean> track(CompletableFuture<?> reply) {
-    var sent = TrackedReply.sentOf(reply);
     StreamGuard guard = CURRENT.get();
-    if (guard != null && guard.unary) {
+    if (guard == null) {
+      return TrackedReply.sentOf(reply);
+    }
+    if (guard.unary) {
       guard.release();
     }
-    if (guard != null && reply instanceof TrackedReply) {
-      reply.thenAccept(message -> guard.countIfLarge(sent, message));
-    } else if (guard != null) {
-      unlessGone(reply, sent).whenComplete((message, failure) -> guard.countUntil(sent, message));
-    }
-    sent.thenAccept(
-        gone -> {
-          if (!gone && guard != null) {
-            guard.reset("the caller did not take its reply");
-          }
-        });
+    CompletableFuture<Boolean> sent = guard.sentOf(reply);
+    unlessGone(reply, sent)
+        .whenComplete((message, failure) -> guard.countUnsent(reply, message, sent));
     return sent;
+  }
+
+  /** Called in one of a guarded call's callbacks. */
+  static StreamGuard current() {
+    return Objects.requireNonNull(CURRENT.get());
+  }
+
+  /** As {@link #track}, for one who sees to {@link #countUnsent} itself. */
+  CompletableFuture<Boolean> sentOf(CompletableFuture<?> reply) {
+    CompletableFuture<Boolean> sent = TrackedReply.sentOf(reply);
+    if (reply instanceof TrackedReply) {
+      sent.thenAccept(
+          gone -> {
+            if (!gone) {
+              reset("the caller did not take its reply");
+            }
+          });
+    }
+    return sent;
+  }
+
+  /**
+   * Counts what {@code reply} has completed with, which is null for a failure, until it is sent.
+   */
+  void countUnsent(
+      CompletableFuture<?> reply, @Nullable Object message, CompletableFuture<Boolean> sent) {
+    if (reply instanceof TrackedReply) {
+      countIfLarge(sent, message);
+    } else {
+      countUntil(sent, message);
+    }
+  }
+
+  /** Counts a frame that must wait to be read. False if the stream is over, and will read none. */
+  boolean holdFrame(int bytes) {
+    frameBytes += TINY_BYTES + bytes;
+    if (frameBytes > UNREAD_FRAME_BYTES) {
+      reset("too many requests are not read"); // the port's bound spares a stream that is alone
+    } else if (!over) {
+      unreadFrames.add(this, TINY_BYTES + bytes);
+    }
+    return !over;
+  }
+
+  /** All that were held have been read. */
+  void releaseFrames() {
+    frameBytes = 0;
+    unreadFrames.remove(this);
   }
 
   /**
@@ -146,7 +197,7 @@ final class StreamGuard extends ServerStreamTracer {
 
   /** Called in one of a guarded call's callbacks. */
   static void resetCurrent(String why) {
-    Objects.requireNonNull(CURRENT.get()).reset(why);
+    current().reset(why);
   }
 
   @Override
@@ -179,6 +230,9 @@ final class StreamGuard extends ServerStreamTracer {
   public void streamClosed(Status status) {
     over = true;
     release();
+    if (!unary) {
+      releaseFrames();
+    }
   }
 
   /** For a reply that its handler does not count, such as a listing or a batch of refusals. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The replies that wait at one port for their callers to read them. */
 final class UnsentReplies extends HeldBytes {
   /** The buffers, frames and futures around a reply that waits, however short it is. */
-  private static final long BYTES_PER_REPLY = 512;
+  static final long BYTES_PER_REPLY = 512;
 
   UnsentReplies(long limitBytes) {
     super(limitBytes, "too many replies are not read", Environment.system());

@@ -81,6 +81,13 @@ final class PeerChannel implements AutoCloseable {
     return channel.isShutdown();
   }
 
+  void noteHeard() {
+    // Reading first spares a busy connection a write that other threads would have to see.
+    if (!heard) {
+      heard = true;
+    }
+  }
+
   /** Whether anything has come from the peer since this was last asked. */
   boolean takeHeard() {
     boolean was = heard;
@@ -178,10 +185,7 @@ final class PeerChannel implements AutoCloseable {
 
     @Override
     public void onMessage(R message) {
-      // Reading first spares a busy connection a write that other threads would have to see.
-      if (!heard) {
-        heard = true;
-      }
+      noteHeard();
       super.onMessage(message);
     }
 

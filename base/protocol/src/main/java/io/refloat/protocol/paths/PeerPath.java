@@ -90,6 +90,10 @@ final class PeerPath extends Channel {
     return channel.isClosed() ? afterTunnel() : channel;
   }
 
+  void noteHeard() {
+    current.noteHeard();
+  }
+
   private synchronized PeerChannel afterTunnel() {
     if (current.isClosed() && !closed) {
       current = paths.direct(address);

@@ -74,6 +74,11 @@ public final class PeerPaths implements AutoCloseable {
     return pathTo(peer);
   }
 
+  /** What to run when something comes from the peer that its channel does not see. */
+  public Runnable signOfLife(Address peer) {
+    return pathTo(peer)::noteHeard;
+  }
+
   /** Whether the peer is reached only through another. */
   public boolean isRelayed(Address peer) {
     PeerPath known = byAddress.get(peer);
