@@ -40,6 +40,8 @@ public final class Witnesses implements AutoCloseable {
   private final Environment environment;
   private final Timeouts timeouts;
   private final ClockLimits limits;
+  private static final boolean X = Integer.getInteger("x.recent", 1) == 1; //X
+  private final RecentAgreements recent;
   private final Metrics.Timer roundTimes;
   private final LongAdder waits = new LongAdder();
 
@@ -66,6 +68,7 @@ public final class Witnesses implements AutoCloseable {
     this.environment = environment;
     this.timeouts = timeouts;
     limits = ClockLimits.of(timeouts);
+    recent = new RecentAgreements(limits);
     agreedAt = anchored.now().monotonic();
     wallLeadAskedAbout = wallLead();
     environment
@@ -126,7 +129,11 @@ public final class Witnesses implements AutoCloseable {
 
   /** Takes in the clock of a file node that holds the log. True if it confirms this one. */
   public boolean heardStorage(ClockReading reading) {
-    boolean agrees = overhear(reading);
+    boolean agrees = X && recent.cover(reading, anchored.now().evenSince());
+    if (!agrees && overhear(reading)) {
+      recent.add(reading);
+      agrees = true;
+    }
     if (agrees) {
       storageAgreedAt.accumulateAndGet(reading.asked().least(), Math::max);
     }

@@ -1,0 +1,47 @@
+package io.refloat.server.lifecycle;
+
+import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.ClockReading;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The clocks that agreed with this server's a few milliseconds ago. One that has since run for no
+ * longer than that, as this server's has not, still agrees. A busy server hears each of its file
+ * nodes ten thousand times a second, and need not put every reading before the whole rule. Safe to
+ * use from any thread: an update that is lost costs only a comparison.
+ */
+final class RecentAgreements {
+  /** The tolerance of agreement grows by this part of itself. */
+  private static final int SLACK_DIVISOR = 32;
+
+  private final long goodForMicros;
+  private volatile List<ClockReading> readings = List.of();
+
+  RecentAgreements(ClockLimits limits) {
+    goodForMicros = limits.agreement() / SLACK_DIVISOR;
+  }
+
+  void add(ClockReading agreed) {
+    readings =
+        Stream.concat(Stream.of(agreed), readings.stream().filter(it -> isSoonAfter(it, agreed)))
+            .toList();
+  }
+
+  /** {@code evenSince} is this server's last gap or correction, which voids what came before. */
+  boolean cover(ClockReading reading, long evenSince) {
+    for (ClockReading agreed : readings) {
+      long ran = reading.clocks().monotonic() - agreed.clocks().monotonic();
+      if (agreed.clocks().process() == reading.clocks().process()) {
+        return Math.abs(ran) <= goodForMicros
+            && isSoonAfter(agreed, reading)
+            && evenSince < agreed.asked().least();
+      }
+    }
+    return false;
+  }
+
+  private boolean isSoonAfter(ClockReading agreed, ClockReading reading) {
+    return reading.asked().most() - agreed.asked().least() <= goodForMicros;
+  }
+}
