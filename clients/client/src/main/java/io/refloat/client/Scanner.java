@@ -261,8 +261,7 @@ public final class Scanner implements Iterable<Row> {
       beginRowAgain(cutKey);
       return List.of();
     }
-    var rows = new ArrayList<Row>(reply.getRowsCount());
-    reply.getRowsList().forEach(row -> rows.add(Row.of(row)));
+    List<Row> rows = PackedPage.rowsOf(reply);
     if (!reply.hasCut() && cut == null) {
       rowsLeft -= rows.size();
       failedTries = 0;
@@ -290,9 +289,10 @@ public final class Scanner implements Iterable<Row> {
 
   /** Measuring a page costs half as much as parsing it, and after the last nobody asks. */
   private boolean isShort(ScanReply reply) {
-    boolean isLast = reply.getRowsCount() == rowsLeft && !reply.hasCut();
+    int rows = reply.getRowsCount() + reply.getPackedCount();
+    boolean isLast = rows == rowsLeft && !reply.hasCut();
     return !isLast
-        && reply.getRowsCount() < SHORT_PAGE_ROWS
+        && rows < SHORT_PAGE_ROWS
         && reply.getSerializedSize() < SHORT_PAGE_BYTES;
   }
 

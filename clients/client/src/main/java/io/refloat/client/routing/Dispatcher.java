@@ -1,5 +1,9 @@
 package io.refloat.client.routing;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.Address;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
@@ -84,9 +88,7 @@ final class Dispatcher {
     long heardNanos = environment.nanos();
     ServerBatcher.Call call = sent.call;
     if (reply != null) {
-      if (reply.progress().getIsAlone()) {
-        comparisons.beginWith(call.link().server);
-      }
+      takeNews(call.link().server, reply.progress());
       clocks.heardClusterTime(reply.timeMicros());
       reply.clock().ifPresent(reading -> clocks.heard(call.link().server, reading, heardNanos));
     }
@@ -111,6 +113,18 @@ final class Dispatcher {
                 () -> listen(sent, () -> call.kind().redeem(network, call.link().server, ticket)));
           }
         });
+  }
+
+  /** What any reply says of its server and cluster. Needs no turn. */
+  void takeNews(Address server, Progress progress) {
+    if (progress.getIsAlone()) {
+      comparisons.beginWith(server);
+    }
+    VersionGate version = network.version();
+    int usable = Math.min(progress.getClusterVersion(), version.supported().newest().number());
+    if (usable > version.activeAtLeast().number()) {
+      version.learn(new ClusterVersion(usable));
+    }
   }
 
   private void lost(SentCall sent, @Nullable Throwable failure) {

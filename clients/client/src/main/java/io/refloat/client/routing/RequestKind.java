@@ -1,5 +1,7 @@
 package io.refloat.client.routing;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import static io.refloat.protocol.Limits.CALL_TIMEOUT;
 
 import com.google.protobuf.Message;
@@ -36,6 +38,7 @@ enum RequestKind {
   GET(256, 32),
   SCAN(1, 64);
 
+  static final boolean X = Integer.getInteger("x.packed", 1) == 1; //X
   final int maxBatch;
 
   /** Of one lane, that the server has said nothing of yet. */
@@ -98,7 +101,7 @@ enum RequestKind {
         switch (this) {
           case WRITE -> write(batch, clocks);
           case GET -> read(batch);
-          case SCAN -> scan(batch);
+          case SCAN -> scan(batch, network.version());
         };
     return call(network, batch.server(), request);
   }
@@ -194,12 +197,13 @@ enum RequestKind {
     return request.build();
   }
 
-  private static ScanRequest scan(Batch batch) {
+  private static ScanRequest scan(Batch batch, VersionGate version) {
     Attempt only = batch.attempts().get(0);
     ScanRequest.Builder scan =
         ((ScanRequest) only.request.body)
             .toBuilder()
                 .setShardId(only.shardId)
+            .setAcceptsPackedRows(X && version.allows(ClusterVersion.V7))
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
     only.request.putFamilySet(scan::setFamilySet);

@@ -1,5 +1,7 @@
 package io.refloat.server.rpc;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -47,6 +49,7 @@ public final class DataService {
   private final Environment environment;
   private final RequestMetrics tally;
   private final SlowRequestLog slowLog;
+  private final VersionGate version;
   private final Tickets<WriteReply> writeTickets = new Tickets<>();
   private final Tickets<ReadReply> readTickets = new Tickets<>();
   private final Tickets<ScanReply> scanTickets = new Tickets<>();
@@ -84,8 +87,10 @@ public final class DataService {
       RequestScheduler scheduler,
       Environment environment,
       ServerCounters counters,
-      SlowRequestLog slowLog) {
+      SlowRequestLog slowLog,
+      VersionGate version) {
     this.slowLog = slowLog;
+    this.version = version;
     this.current = current;
     this.time = time;
     this.scheduler = scheduler;
@@ -193,6 +198,7 @@ public final class DataService {
 
   private Progress.Builder loadOf(long table) {
     return Progress.newBuilder()
+        .setClusterVersion(version.allows(ClusterVersion.V7) ? version.activeAtLeast().number() : 0)
         .setIsAlone(time.isAlone())
         .setCreditBytes(scheduler.credit(table))
         .setShortOfProcessors(scheduler.isShortOfProcessors(table));

@@ -1,5 +1,8 @@
 package io.refloat.server.rpc;
 
+import com.google.protobuf.ByteString;
+import io.refloat.shard.model.ResultRow;
+import io.refloat.protocol.PackedRows;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import io.refloat.protocol.data.Outcome;
@@ -43,7 +46,7 @@ final class ReplyWire {
     return Outcome.newBuilder().setRefusal(refusal).build();
   }
 
-  static Row row(io.refloat.shard.model.ResultRow row) {
+  static Row row(ResultRow row) {
     var encoded = Row.newBuilder().setKey(unsafeWrap(row.key())).setMore(row.more());
     for (ResultCell cell : row.cells()) {
       encoded.addCells(
@@ -57,9 +60,13 @@ final class ReplyWire {
     return encoded.build();
   }
 
-  static ScanReply page(Page page) {
+  static ScanReply page(Page page, boolean packed) {
     var reply = ScanReply.newBuilder();
-    page.rows().forEach(row -> reply.addRows(row(row)));
+    if (packed) {
+      reply.setPackedRows(pack(page.rows())).setPackedCount(page.rows().size());
+    } else {
+      page.rows().forEach(row -> reply.addRows(row(row)));
+    }
     byte[] resumeAt = page.resumeAt();
     if (resumeAt != null) {
       reply.setResumeAt(unsafeWrap(resumeAt));
@@ -80,5 +87,31 @@ final class ReplyWire {
       }
     }
     return reply.setRowChanged(page.rowChanged()).build();
+  }
+
+  private static ByteString pack(List<ResultRow> rows) {
+    int mostBytes = 0;
+    for (ResultRow row : rows) {
+      mostBytes += row.key().length;
+      for (ResultCell cell : row.cells()) {
+        mostBytes += PackedRows.overheadOfCell(cell.column().family());
+        mostBytes += cell.column().qualifier().length + cell.value().length;
+      }
+    }
+    var packed = new PackedRows.Writer(mostBytes);
+    for (ResultRow row : rows) {
+      byte[] key = row.key();
+      for (ResultCell cell : row.cells()) {
+        packed.add(
+            key,
+            cell.column().family(),
+            cell.column().qualifier(),
+            cell.timestampMicros(),
+            cell.value(),
+            cell.picked());
+        key = null;
+      }
+    }
+    return packed.finish();
   }
 }
