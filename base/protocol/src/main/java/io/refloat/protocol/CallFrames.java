@@ -65,12 +65,12 @@ final class CallFrames extends Http2FrameListenerDecorator {
     this.channel = channel;
     this.http2 = http2;
     this.streams = streams;
-    http2.decoder().frameListener(this);
   }
 
   /** Puts {@link #OF_CONNECTION} among the attributes of a connection that has yet to begin. */
   static void serve(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
     var frames = new CallFrames(pipeline.channel(), http2, new ConcurrentHashMap<>());
+    http2.decoder().frameListener(frames);
     Negotiators.attach(pipeline, OF_CONNECTION, frames);
   }
 
@@ -79,7 +79,7 @@ final class CallFrames extends Http2FrameListenerDecorator {
    */
   static void call(
       ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2, Map<Long, Receiver> streams) {
-    var unused = new CallFrames(pipeline.channel(), http2, streams);
+    http2.decoder().frameListener(new CallFrames(pipeline.channel(), http2, streams));
   }
 
   void offer(long token, Receiver stream) {
@@ -147,7 +147,7 @@ final class CallFrames extends Http2FrameListenerDecorator {
     }
     Http2CodecUtil.writeFrameHeader(frame, length, TYPE, NO_FLAGS, 0);
     frame.writeLong(token).writeLong(number).writeBytes(ByteViews.of(message));
-    var unused = context.write(frame);
+    context.write(frame);
     if (channel.bytesBeforeUnwritable() <= 2 * MOST_BYTES) {
       context.flush();
     } else if (!isFlushDue) {

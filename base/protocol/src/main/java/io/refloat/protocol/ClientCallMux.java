@@ -66,7 +66,6 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
       Runnable onFrame) {
     var stream = new ClientCallMux(call, deadline, streams, onFrame);
     var headers = new Metadata();
-    if (Integer.getInteger("x.frames", 1) == 1) // X
     headers.put(CallFrames.TOKEN, Long.toString(stream.token));
     streams.put(stream.token, stream);
     call.start(stream, headers);

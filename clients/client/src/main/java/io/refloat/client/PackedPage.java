@@ -53,7 +53,8 @@ final class PackedPage extends AbstractList<Row> implements RandomAccess {
         ByteString key = at.row();
         do {
           cells.add(
-              new Cell(at.family(), at.qualifier(), at.timestampMicros(), at.value(), at.isPicked()));
+              new Cell(
+                  at.family(), at.qualifier(), at.timestampMicros(), at.value(), at.isPicked()));
           more = at.next();
         } while (more && !at.beginsRow());
         rows.add(new Row(key, cells.size() == 1 ? List.of(cells.get(0)) : List.copyOf(cells)));

@@ -291,9 +291,7 @@ public final class Scanner implements Iterable<Row> {
   private boolean isShort(ScanReply reply) {
     int rows = reply.getRowsCount() + reply.getPackedCount();
     boolean isLast = rows == rowsLeft && !reply.hasCut();
-    return !isLast
-        && rows < SHORT_PAGE_ROWS
-        && reply.getSerializedSize() < SHORT_PAGE_BYTES;
+    return !isLast && rows < SHORT_PAGE_ROWS && reply.getSerializedSize() < SHORT_PAGE_BYTES;
   }
 
   private CutRow take(Row piece, ScanReply reply) {

@@ -53,7 +53,14 @@ public final class StorageServer implements AutoCloseable {
             environment,
             settings.timeouts().slowRequest(),
             LoggerFactory.getLogger(SlowRequestLog.class)::info);
-    new DataService(this::desk, time, process.scheduler(), environment, process.counters(), slowLog, process.network().version())
+    new DataService(
+            this::desk,
+            time,
+            process.scheduler(),
+            environment,
+            process.counters(),
+            slowLog,
+            process.network().version())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
     routes.add(

@@ -14,6 +14,7 @@ import io.refloat.fileservice.segment.FramesFuzz;
 import io.refloat.filter.RegexFuzz;
 import io.refloat.procedure.log.ProcedureLogFuzz;
 import io.refloat.procedure.log.ProcedureSnapshotFuzz;
+import io.refloat.protocol.PackedRowsFuzz;
 import io.refloat.protocol.RequestScreenFuzz;
 import io.refloat.server.bulkload.StagedCellsFuzz;
 import io.refloat.server.checkpoint.ManifestFuzz;
@@ -30,6 +31,7 @@ import java.util.function.Supplier;
 enum FuzzTargets {
   REQUEST_SCREEN(RequestScreenFuzz::new),
   DATA_REQUEST(DataRequestFuzz::new),
+  PACKED_ROWS(PackedRowsFuzz::new),
   REGEX(RegexFuzz::new),
   ADMIN_REQUEST(AdminRequestFuzz::new),
   EDIT(EditFuzz::new),

@@ -1,10 +1,10 @@
 package io.refloat.client.routing;
 
-import io.refloat.environment.ClusterVersion;
-import io.refloat.environment.VersionGate;
 import static io.refloat.protocol.Limits.CALL_TIMEOUT;
 
 import com.google.protobuf.Message;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.data.Change;
@@ -38,7 +38,6 @@ enum RequestKind {
   GET(256, 32),
   SCAN(1, 64);
 
-  static final boolean X = Integer.getInteger("x.packed", 1) == 1; //X
   final int maxBatch;
 
   /** Of one lane, that the server has said nothing of yet. */
@@ -203,7 +202,7 @@ enum RequestKind {
         ((ScanRequest) only.request.body)
             .toBuilder()
                 .setShardId(only.shardId)
-            .setAcceptsPackedRows(X && version.allows(ClusterVersion.V7))
+                .setAcceptsPackedRows(version.allows(ClusterVersion.V7))
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
     only.request.putFamilySet(scan::setFamilySet);

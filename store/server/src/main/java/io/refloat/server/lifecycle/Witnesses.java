@@ -40,7 +40,6 @@ public final class Witnesses implements AutoCloseable {
   private final Environment environment;
   private final Timeouts timeouts;
   private final ClockLimits limits;
-  private static final boolean X = Integer.getInteger("x.recent", 1) == 1; //X
   private final RecentAgreements recent;
   private final Metrics.Timer roundTimes;
   private final LongAdder waits = new LongAdder();
@@ -129,7 +128,7 @@ public final class Witnesses implements AutoCloseable {
 
   /** Takes in the clock of a file node that holds the log. True if it confirms this one. */
   public boolean heardStorage(ClockReading reading) {
-    boolean agrees = X && recent.cover(reading, anchored.now().evenSince());
+    boolean agrees = recent.cover(reading, anchored.now().evenSince());
     if (!agrees && overhear(reading)) {
       recent.add(reading);
       agrees = true;

@@ -1,12 +1,12 @@
 package io.refloat.server.rpc;
 
-import io.refloat.environment.ClusterVersion;
-import io.refloat.environment.VersionGate;
 import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;

@@ -113,7 +113,8 @@ public final class ReadHandler {
         case OwnershipCheck.Here here -> {
           var families =
               FamilyCheck.of(here.hosted(), request.hasFamilySet(), request.getFamilySet());
-          ScanReply page = ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
+          ScanReply page =
+              ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
           checkFits(page.getSerializedSize());
           yield families.fails(scan.selection())
               ? refuse(RequestRefusals.FAMILY_DROPPED)

@@ -1,10 +1,9 @@
 package io.refloat.server.rpc;
 
-import com.google.protobuf.ByteString;
-import io.refloat.shard.model.ResultRow;
-import io.refloat.protocol.PackedRows;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.PackedRows;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.Row;
@@ -18,6 +17,7 @@ import io.refloat.shard.model.Outcome.NotServing;
 import io.refloat.shard.model.Outcome.Uncertain;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultCell;
+import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
 import java.util.List;
 
