@@ -76,7 +76,7 @@ final class Backlog {
                 "--flush-memory-mb=" + roomMb,
                 "--flush-log-mb=" + roomMb,
                 "--flush-shard-mb=" + roomMb);
-    Tuning quick = plan.shape() == Shape.TWENTIETH ? quickToFill(roomy, carries) : roomy;
+    Tuning quick = plan.shape().hasTidewellsShare() ? quickToFill(roomy, carries) : roomy;
     return plan.log().unsplit()
         ? quick.withArguments(node -> node.role() == Role.SERVER, "--split-ahead-kb=0")
         : quick;
@@ -184,7 +184,7 @@ final class Backlog {
   }
 
   private long rowsLacking(InspectReply server) {
-    boolean tiny = plan.shape() == Shape.TWENTIETH || plan.shape() == Shape.FULL;
+    boolean tiny = plan.shape().hasTidewellsShare();
     long edits = server.getUnflushedEdits();
     // A server counts a change of many cells as one edit.
     int cells = plan.schema().rows().cellsPerRow();

@@ -13,6 +13,9 @@ public enum Shape {
   SMALL(4, 12, 1_200, 10_000, 200, 256, 24),
   /** Three zones of a cloud, each named as one rack, with a third of every kind of node. */
   ZONES(3, 12, 4_800, 20_000, 200, 256, 24),
+  /** A quarter of {@link #TWENTIETH}, with as much for each survivor to take on. Needs 8 cores. */
+  EIGHTIETH(8, 8, 1_600, 25_000, 64, 1_024, 24),
+
   /** Gives each survivor of a lost rack the same work as at Tidewell. Needs 32 cores. */
   TWENTIETH(15, 30, 12_000, 100_000, 64, 2_048, 64),
   /** Tidewell itself. */
@@ -51,7 +54,13 @@ public enum Shape {
           "the shape '%s' needs about %d GiB of memory, and this machine has %d"
               .formatted(this, memoryGib, available));
     }
-    return new ClusterShape(racks, servers, servers, this == ZONES ? racks : 2);
+    // One for each zone. Eightieth needs a third to be large enough for twentieth's JVM options.
+    return new ClusterShape(racks, servers, servers, this == ZONES || this == EIGHTIETH ? 3 : 2);
+  }
+
+  /** Whether each survivor of a lost rack gets as many shards and edits as at Tidewell. */
+  public boolean hasTidewellsShare() {
+    return this == EIGHTIETH || this == TWENTIETH || this == FULL;
   }
 
   public int servers() {
