@@ -72,7 +72,11 @@ public record Machine(int cores, long memoryMib) {
     options.add("-Xms" + (fixed ? heapMib : Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB)) + "m");
     options.add("-Xmx" + heapMib + "m");
     if (touched) {
-      options.add("-XX:+AlwaysPreTouch");
+      options.add("-XX:+AlwaysPreTouch"); }
+    if (nodes >= MANY_NODES) {
+      options.addAll(prioritiesInACrowd(role).jvmOptions());
+      // G1 answers a long pause with more of them, though here it was only waiting for a core.
+      options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
     }
     options.addAll(tuned);
     return options;
@@ -115,11 +119,15 @@ public record Machine(int cores, long memoryMib) {
   }
 
   /**
-   * What goes before a node's command. The system shares processors out by thread, so when hundreds
-   * of the nodes' threads are busy at once, a client on the same machine would all but stop.
+   * The system shares processors out by thread. When hundreds of the servers' and file nodes' are
+   * busy at once, what would have a machine of its own would all but stop: a client, a coordinator
+   * or the catalog. See journal/recovery-on-busy-processors.md.
    */
-  List<String> priority(ClusterShape shape) {
-    return nodesOf(shape) >= MANY_NODES ? List.of("nice", "-n", "10") : List.of();
+  private static ThreadPriorities prioritiesInACrowd(Role role) {
+    return switch (role) {
+      case SERVER, FILE_NODE, GATEWAY -> new ThreadPriorities(10, 10);
+      case COORDINATOR, CATALOG -> new ThreadPriorities(0, 10);
+    };
   }
 
   private static List<String> commonOptions(int processors, int eventLoops) {

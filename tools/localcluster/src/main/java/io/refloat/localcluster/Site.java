@@ -21,8 +21,7 @@ sealed interface Site {
 
   List<String> jvmOptions(Node node);
 
-  /** What goes before the JVM in a node's command. */
-  List<String> priority();
+  
 
   /** Further words for {@code refloat run ROLE}. */
   List<String> arguments(Node node);
@@ -62,10 +61,7 @@ sealed interface Site {
       return Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node));
     }
 
-    @Override
-    public List<String> priority() {
-      return Machine.current().priority(layout.shape());
-    }
+    
 
     @Override
     public List<String> arguments(Node node) {
@@ -110,10 +106,7 @@ sealed interface Site {
       return Machine.current().jvmOptions(node.role(), plan, folder.collectorLog(node));
     }
 
-    @Override
-    public List<String> priority() {
-      return List.of();
-    }
+    
 
     @Override
     public List<String> arguments(Node node) {
