@@ -1,5 +1,6 @@
 package io.refloat.environment;
 
+import java.util.concurrent.Executor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,11 @@ public interface Environment {
 
   /** The same, for a node whose metrics are kept. */
   static Environment system(Metrics metrics) {
-    return new SystemEnvironment(metrics);
+    return system(metrics, Runnable::run); }
+
+  /** The same, with each thread's work and each alarm's action run, in place, by {@code runner}. */
+  static Environment system(Metrics metrics, Executor runner) {
+    return new SystemEnvironment(metrics, runner);
   }
 
   /** Where this node records what it does. */

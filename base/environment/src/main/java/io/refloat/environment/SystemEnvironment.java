@@ -1,5 +1,6 @@
 package io.refloat.environment;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,14 +19,16 @@ final class SystemEnvironment implements Environment {
   private static final long MACHINE = bootId();
   private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
 
-  static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
+  static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE, Runnable::run);
 
   private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
   private final TimerQueue alarms = new TimerQueue(work -> named("refloat-alarms", daemon(work)));
 
   private final Metrics metrics;
+  private final Executor runner;
 
-  SystemEnvironment(Metrics metrics) {
+  SystemEnvironment(Metrics metrics, Executor runner) {
+this.runner = runner;
     this.metrics = metrics;
   }
 
@@ -71,14 +74,14 @@ final class SystemEnvironment implements Environment {
 
   @Override
   public Thread start(String name, Runnable work) {
-    Thread thread = named(name, cheapThreads.newThread(work));
+    Thread thread = named(name, cheapThreads.newThread(() -> runner.execute(work)));
     thread.start();
     return thread;
   }
 
   @Override
   public Thread startDedicated(String name, Runnable work) {
-    Thread thread = named(name, daemon(work));
+    Thread thread = named(name, daemon(() -> runner.execute(work)));
     thread.start();
     return thread;
   }
@@ -94,9 +97,7 @@ final class SystemEnvironment implements Environment {
   }
 
   /** A failure must not end the thread that runs every alarm. */
-  private static void runLoudly(Runnable action) {
-    try {
-      action.run();
+  private void runLoudly(Runnable action) { try { runner.execute(action);
     } catch (RuntimeException | Error e) {
       LoggerFactory.getLogger(SystemEnvironment.class).error("A scheduled action failed", e);
     }

@@ -1,7 +1,8 @@
 package io.refloat.cli;
 
+import io.refloat.cli.rehearsal.Rehearsal;
+import io.refloat.cli.rehearsal.RehearsalSandbox;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.environment.Environment;
@@ -68,10 +69,12 @@ final class AotTrainingRun {
     String where = " --cluster=" + cluster.layout().coordinators().getFirst();
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
-    RecoveryTraining.play(cluster.layout());
+    var rehearsal = new RehearsalSandbox().play(Rehearsal.Script.OF_A_COORDINATOR);
+RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
     RestartTraining.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));
-    Runtime.getRuntime().halt(0);
+    rehearsal.join();
+Runtime.getRuntime().halt(0);
   }
 
   private static void shakeHands(TlsCredentials credentials) {

@@ -1,54 +1,42 @@
 package io.refloat.cli;
 
-import static io.refloat.client.OperationRequest.createTable;
-import static io.refloat.client.OperationRequest.evenHexSplits;
+import static io.refloat.cli.rehearsal.SampleRequests.TABLE;
+import static io.refloat.cli.rehearsal.SampleRequests.key;
 import static io.refloat.client.OperationRequest.mergeShards;
 import static io.refloat.client.OperationRequest.moveShard;
 
-import com.google.protobuf.ByteString;
-import io.refloat.client.Admin;
+import io.refloat.cli.rehearsal.SampleRequests;
 import io.refloat.client.ClientOptions;
-import io.refloat.client.Family;
 import io.refloat.client.RefloatClient;
-import io.refloat.client.RowChange;
-import io.refloat.client.Scan;
-import io.refloat.client.Table;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
+import io.refloat.fileservice.node.Disk;
+import io.refloat.fileservice.node.FileNode;
+import io.refloat.fileservice.node.FileNodeSettings;
 import io.refloat.localcluster.Layout;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.server.checkpoint.CheckpointPolicy;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * The part of the {@link AotTrainingRun} in which a server is lost with unflushed edits. Without
- * it, every survivor would load and link the classes of a recovery in the middle of its first
- * blackout.
+ * The part of the {@link AotTrainingRun} in which a rack is lost with unflushed edits. Without it,
+ * every survivor would load and link the classes of a recovery in the middle of its first blackout.
  */
 final class RecoveryTraining {
-  private static final String TABLE = "recovered";
   private static final String DOOMED = "doomed";
-  private static final String FAMILY = "f";
+  private static final Address ANY_PORT = new Address("127.0.0.1", 0);
   private static final int SHARDS = 16;
   private static final int BATCH_ROWS = 500;
+  private static final int VALUE_BYTES = 400;
 
-  /** About 12 MB of the doomed server's log. */
+  /** About 10 MB of the doomed server's log. */
   private static final int BATCHES = 100;
-
-  private static final ByteString COLUMN = ByteString.copyFromUtf8("value");
-  private static final ByteString COUNTER = ByteString.copyFromUtf8("count");
-  private static final ByteString VALUE = ByteString.copyFrom(new byte[400]);
-
-  /** A large request is measured before it is parsed, with classes that small ones never load. */
-  private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[4 << 20]);
 
   /** So that it leaves runs as well as a tail, however quickly its log is written. */
   private static final CheckpointPolicy OFTEN =
@@ -56,54 +44,34 @@ final class RecoveryTraining {
 
   private RecoveryTraining() {}
 
-  /** Adds a server to a running cluster, and loses it. */
-  static void play(Layout layout) throws InterruptedException {
-    var identity = new ServerIdentity(DOOMED, DOOMED, new Address("127.0.0.1", 0));
-    var settings = ServerSettings.of(identity, layout.coordinators()).withAhead(OFTEN);
-    try (var network = new GrpcNetwork();
+  /** Adds a rack to a running cluster, with a file node in {@code folder}, and loses it. */
+  static void play(Layout layout, Path folder) throws InterruptedException {
+    Environment environment = Environment.system();
+    var identity = new ServerIdentity(DOOMED, DOOMED, ANY_PORT);
+    var server = ServerSettings.of(identity, layout.coordinators()).withAhead(OFTEN);
+    var fileNode = new FileNodeSettings(DOOMED + "-files", DOOMED, ANY_PORT, folder, layout.catalog());
+    try (
         var storage = FileService.connect(layout.catalog());
         var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
-      Admin admin = client.admin();
-      Table table = client.table(TABLE);
-      try (var _ = StorageServer.start(settings, Environment.system(), network, storage)) {
-        awaitDoomed(admin);
-        admin.run(createTable(TABLE, List.of(Family.named(FAMILY)), evenHexSplits(SHARDS)));
-        admin.run(moveShard(TABLE, key(0), DOOMED));
-        IntStream.range(0, BATCHES).forEach(batch -> exercise(table, batch));
+      var requests = new SampleRequests(client, environment);
+      try (var network = new GrpcNetwork(); var ofFileNode = new GrpcNetwork(); var _ = FileNode.start(fileNode, Disk.REAL, Timeouts.DEFAULT, ofFileNode, environment);
+          var _ = StorageServer.start(server, environment, network, storage)) {
+        requests.awaitLive(DOOMED);
+        requests.create(SHARDS);
+        client.admin().run(moveShard(TABLE, key(0), DOOMED));
+        exercise(requests, BATCHES);
       }
-      IntStream.range(0, BATCHES / 10).forEach(batch -> exercise(table, batch));
-      table.write(RowChange.of(key(0)).put(FAMILY, COLUMN, LARGE_VALUE));
-      admin.run(mergeShards(TABLE, key(0)));
+      requests.revisit(BATCH_ROWS);
+      exercise(requests, BATCHES / 10);
+      requests.putLarge();
+      client.admin().run(mergeShards(TABLE, key(0)));
     }
   }
 
-  private static void awaitDoomed(Admin admin) throws InterruptedException {
-    while (admin.status().getServersList().stream()
-        .noneMatch(it -> it.getName().equals(DOOMED) && it.getState() == ServerStatus.State.LIVE)) {
-      Environment.system().sleep(Duration.ofMillis(20));
+  private static void exercise(SampleRequests requests, int batches) {
+    for (int batch = 0; batch < batches; batch++) {
+      requests.add(BATCH_ROWS, VALUE_BYTES);
+      requests.revisit(1);
     }
-  }
-
-  private static void exercise(Table table, int batch) {
-    int first = batch * BATCH_ROWS;
-    table.writeAll(
-        IntStream.range(first, first + BATCH_ROWS).mapToObj(RecoveryTraining::change).toList());
-    table.get(key(first).toStringUtf8());
-    table.scan(Scan.range(key(first), ByteString.EMPTY).limit(10)).forEach(_ -> {});
-  }
-
-  private static RowChange change(int row) {
-    RowChange put = RowChange.of(key(row)).put(FAMILY, COLUMN, VALUE);
-    return switch (row % 16) {
-      case 0 -> put.increment(FAMILY, COUNTER, 1);
-      case 1 -> put.onlyIfAbsent(FAMILY, COLUMN);
-      case 2 -> put.deleteColumn(FAMILY, COUNTER);
-      default -> put;
-    };
-  }
-
-  /** Neighbouring numbers fall in different shards. */
-  private static ByteString key(int row) {
-    return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(Integer.reverse(row)));
   }
 }

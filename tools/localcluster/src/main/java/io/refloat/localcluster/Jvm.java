@@ -21,6 +21,13 @@ public final class Jvm {
   /** The {@code refloat} command. */
   public static final String MAIN_CLASS = "io.refloat.cli.Main";
 
+  /**
+   * Off by default. It saves a server or coordinator the few seconds of processor time in which it
+   * rehearses recoveries. It is off because a first recovery then costs about twice as much. Turn
+   * it on where nodes are many and short-lived, as in tests. See journal/recovery-rehearsal.md.
+   */
+  public static final String NO_REHEARSAL_PROPERTY = "refloat.noRehearsal";
+
   private Jvm() {}
 
   /** The program and its options. Most are written to {@code optionsFile}, to keep ps readable. */

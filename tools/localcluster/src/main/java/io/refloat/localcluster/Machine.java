@@ -73,8 +73,10 @@ public record Machine(int cores, long memoryMib) {
     options.add("-Xmx" + heapMib + "m");
     if (touched) {
       options.add("-XX:+AlwaysPreTouch"); }
-    if (nodes >= MANY_NODES) {
-      options.addAll(prioritiesInACrowd(role).jvmOptions());
+    if (nodes < MANY_NODES || starved) {
+      options.add("-D" + Jvm.NO_REHEARSAL_PROPERTY + "=true");
+    }
+    if (nodes >= MANY_NODES) { options.addAll(prioritiesInACrowd(role).jvmOptions());
       // G1 answers a long pause with more of them, though here it was only waiting for a core.
       options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
     }

@@ -1,5 +1,7 @@
 package io.refloat.cli.frame;
 
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -22,7 +24,14 @@ public final class Logging {
 
   private static final int MOST_WAITING_LINES = 10_000;
 
+  private static final ScopedValue<Boolean> SILENCED = ScopedValue.newInstance();
+
   private Logging() {}
+
+  /** Runs {@code work}, and drops what it logs on this thread. */
+  public static void silently(Runnable work) {
+    ScopedValue.where(SILENCED, true).run(work);
+  }
 
   /** A command is silent unless asked, so that a failure is its only line on standard error. */
   public static void forCommand() {
@@ -47,6 +56,7 @@ public final class Logging {
     queue.setQueueSize(MOST_WAITING_LINES);
     queue.setDiscardingThreshold(0);
     queue.setNeverBlock(true);
+queue.addFilter(new UnlessSilenced());
     queue.addAppender(appender(context, System.err));
     queue.start();
     context.getLogger(source).setAdditive(false);
@@ -91,7 +101,13 @@ public final class Logging {
     appender.setContext(context);
     appender.setEncoder(encoder);
     appender.setOutputStream(destination);
-    appender.start();
-    return appender;
+appender.addFilter(new UnlessSilenced());
+ appender.start(); return appender; }
+
+  private static final class UnlessSilenced extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return SILENCED.isBound() ? FilterReply.DENY : FilterReply.NEUTRAL;
+    }
   }
 }

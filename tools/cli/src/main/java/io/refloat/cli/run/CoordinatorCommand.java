@@ -1,5 +1,6 @@
 package io.refloat.cli.run;
 
+import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.StorageOption;
 import io.refloat.console.Console;
@@ -99,6 +100,7 @@ final class CoordinatorCommand extends NodeCommand {
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());
+process.rehearse(Rehearsal.Script.OF_A_COORDINATOR, timeouts.get().giveUp());
     process.serve(
         () ->
             new Console(

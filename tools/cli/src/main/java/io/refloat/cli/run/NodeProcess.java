@@ -1,5 +1,9 @@
 package io.refloat.cli.run;
 
+import io.refloat.cli.rehearsal.Rehearsal;
+import io.refloat.cli.rehearsal.RehearsalSandbox;
+import io.refloat.localcluster.Jvm;
+import java.util.concurrent.CompletionException;
 import com.google.common.base.Suppliers;
 import io.refloat.environment.Environment;
 import io.refloat.monitoring.HttpHandler;
@@ -63,6 +67,23 @@ final class NodeProcess {
             halt(Thread.currentThread(), failure);
           }
         });
+  }
+
+  /** Begins after {@code delay}, since it would slow a recovery that follows the start at once. */
+  void rehearse(Rehearsal.Script script, Duration delay) {
+    if (!Boolean.getBoolean(Jvm.NO_REHEARSAL_PROPERTY)) {
+      environment.after(delay, () -> environment.start("rehearsal", () -> rehearseNow(script)));
+    }
+  }
+
+  private void rehearseNow(Rehearsal.Script script) {
+    long start = environment.nanos();
+    try {
+      int played = new RehearsalSandbox().play(script).join();
+      log.info("Rehearsed {} recoveries in {} ms", played, environment.since(start).toMillis());
+    } catch (CompletionException e) {
+      log.warn("The rehearsal ended early, so a first recovery may be slower: {}", e.getMessage());
+    }
   }
 
   /** Never returns: SIGTERM or SIGINT closes the parts and ends the process. */

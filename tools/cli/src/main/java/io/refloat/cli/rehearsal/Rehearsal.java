@@ -1,0 +1,123 @@
+package io.refloat.cli.rehearsal;
+
+import static io.refloat.client.OperationRequest.flushTable;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.server.ServerIdentity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
+import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Has one server after another inherit a small table, and a standby take over, all by the real
+ * code. A real loss is nearly always a process's first, and without this half of its processor time
+ * goes to linking, interpreting and compiling. See journal/recovery-rehearsal.md.
+ */
+public final class Rehearsal {
+  private static final List<Address> COORDINATORS =
+      List.of(new Address("coordinator", 1), new Address("coordinator", 2));
+  private static final CheckpointPolicy EACH_BATCH =
+      new CheckpointPolicy(2 << 10, Duration.ofMillis(20));
+  private static final long HEAP_BYTES = 64 << 20;
+  private static final int BATCH_ROWS = 512;
+
+  /** So that reads wait for storage, as an heir's first ones do. */
+  private static final Faults SLOW_READS =
+      Faults.on(
+          Faults.Call.READ_FILE, "", new Faults.Fate.Succeed(Duration.ofMillis(1), Duration.ZERO));
+
+  /**
+   * How much is played. The JVM compiles a method after some 250 calls.
+   *
+   * @param batches written before each loss, each of which leaves a run in every shard
+   */
+  public record Script(int losses, int shards, int batches, int valueBytes, int backlog) {
+    public static final Script OF_A_SERVER = new Script(8, 40, 2, 400, 80);
+    public static final Script OF_A_COORDINATOR = new Script(3, 256, 1, 8, 16);
+  }
+
+  private final Environment environment;
+  private final InProcessNetwork network;
+  private final MemoryStorage storage;
+  private final Queue<Coordinator> coordinators = new ArrayDeque<>();
+  private final Queue<StorageServer> servers = new ArrayDeque<>();
+
+  Rehearsal(Environment environment) {
+    this.environment = environment;
+    network = new InProcessNetwork(environment);
+    storage = new MemoryStorage(environment, InProcessNetwork.CLUSTER_ID);
+  }
+
+  /** Returns how many recoveries the last coordinator knew of. */
+  int play(Script script) throws InterruptedException {
+    try (var client =
+        RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, network, environment)) {
+      startCoordinator();
+      var requests = new SampleRequests(client, environment);
+      requests.awaitLive(startServer(1));
+      startCoordinator();
+      requests.create(script.shards());
+      requests.add(BATCH_ROWS, script.valueBytes());
+      client.admin().run(flushTable(SampleRequests.TABLE));
+      for (int loss = 1; loss <= script.losses(); loss++) {
+        String heir = startServer(loss + 1);
+        write(requests, script);
+        requests.awaitLive(heir);
+        
+        servers.remove().close();
+        restAfter(() -> requests.revisit(script.backlog()));
+      }
+      coordinators.remove().close();
+return client.admin().status().getRecoveriesCount();
+    } finally {
+      servers.forEach(StorageServer::close);
+      coordinators.forEach(Coordinator::close);
+    }
+  }
+
+  private void write(SampleRequests requests, Script script) throws InterruptedException {
+    for (int batch = 0; batch < script.batches(); batch++) {
+      restAfter(() -> requests.add(BATCH_ROWS, script.valueBytes()));
+      environment.sleep(EACH_BATCH.interval());
+    }
+    requests.add(BATCH_ROWS, Long.BYTES); // which is usually left in the log's tail
+  }
+
+  /** For as long again, so that the busier the machine is, the less this takes of it. */
+  private void restAfter(Runnable step) throws InterruptedException {
+    long start = environment.nanos();
+    step.run();
+    environment.sleep(environment.since(start));
+  }
+
+  private void startCoordinator() {
+    Address address = COORDINATORS.get(coordinators.size());
+    String name = "coordinator-" + address.port();
+    coordinators.add(
+        Coordinator.start(
+            CoordinatorSettings.of(name, name, address), environment, network.connect(), storage));
+  }
+
+  private String startServer(int number) {
+    String name = "server-" + number;
+    var settings =
+        ServerSettings.of(new ServerIdentity(name, name, new Address(name, 1)), COORDINATORS)
+            .withHeap(HEAP_BYTES)
+            .withAhead(EACH_BATCH);
+    MemoryStorage slow = storage.connect(environment);
+    slow.inject(SLOW_READS);
+    servers.add(StorageServer.start(settings, environment, network.connect(), slow));
+    return name;
+  }
+}

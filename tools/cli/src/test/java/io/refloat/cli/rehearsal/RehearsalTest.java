@@ -1,0 +1,53 @@
+package io.refloat.cli.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class RehearsalTest {
+  private static final Rehearsal.Script BRIEF = new Rehearsal.Script(2, 4, 1, 8, 8);
+
+  @Test
+  @Timeout(120)
+  void everyLostServerIsRecoveredAndNoThreadIsLeftAtWork() throws InterruptedException {
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+
+    assertThat(new RehearsalSandbox().play(BRIEF).join()).isGreaterThanOrEqualTo(BRIEF.losses());
+
+    for (Thread thread : threadsInSandboxes()) {
+      if (!before.contains(thread)) {
+        thread.join();
+      }
+    }
+  }
+
+  @Test
+  void aThreadThatFailsEndsOnlyTheRehearsal() {
+    var sandbox = new RehearsalSandbox();
+    var bug = new AssertionError("a bug");
+    CompletableFuture<Integer> played = sandbox.play(BRIEF);
+
+    sandbox
+        .environment()
+        .start(
+            "faulty",
+            () -> {
+              throw bug;
+            });
+
+    assertThatThrownBy(played::join).hasCause(bug);
+  }
+
+  private static List<Thread> threadsInSandboxes() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(it -> !it.getKey().getName().equals("refloat-alarms"))
+        .filter(it -> List.of(it.getValue()).toString().contains("RehearsalSandbox.run"))
+        .map(it -> it.getKey())
+        .toList();
+  }
+}
