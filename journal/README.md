@@ -118,6 +118,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
 - [From the death to the last open](recovery-opening.md)
 - [From the fence to the client's answers](recovery-after-the-fence.md)
+- [A recovery on processors that are already busy](recovery-on-busy-processors.md)
+- [Rehearsing recoveries](recovery-rehearsal.md)
 - [Opening a shard without the catalog](recovery-recorded-locators.md)
 - [The waits around a recovery: the lease, the backlog and bystanders](recovery-around-the-edges.md)
 - [What clients waited for at `twentieth`: a machine that was already full](client-bystanders-and-backlog.md)

@@ -1,11 +1,11 @@
 package io.refloat.environment;
 
-import java.util.concurrent.Executor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +25,8 @@ public interface Environment {
 
   /** The same, for a node whose metrics are kept. */
   static Environment system(Metrics metrics) {
-    return system(metrics, Runnable::run); }
+    return system(metrics, Runnable::run);
+  }
 
   /** The same, with each thread's work and each alarm's action run, in place, by {@code runner}. */
   static Environment system(Metrics metrics, Executor runner) {

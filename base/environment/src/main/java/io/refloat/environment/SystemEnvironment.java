@@ -1,6 +1,5 @@
 package io.refloat.environment;
 
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +28,7 @@ final class SystemEnvironment implements Environment {
   private final Executor runner;
 
   SystemEnvironment(Metrics metrics, Executor runner) {
-this.runner = runner;
+    this.runner = runner;
     this.metrics = metrics;
   }
 
@@ -97,7 +97,9 @@ this.runner = runner;
   }
 
   /** A failure must not end the thread that runs every alarm. */
-  private void runLoudly(Runnable action) { try { runner.execute(action);
+  private void runLoudly(Runnable action) {
+    try {
+      runner.execute(action);
     } catch (RuntimeException | Error e) {
       LoggerFactory.getLogger(SystemEnvironment.class).error("A scheduled action failed", e);
     }

@@ -1,10 +1,11 @@
 package io.refloat.cli;
 
-import io.refloat.cli.rehearsal.Rehearsal;
-import io.refloat.cli.rehearsal.RehearsalSandbox;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.rehearsal.Rehearsal;
+import io.refloat.cli.rehearsal.RehearsalSandbox;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.localcluster.ClusterShape;
@@ -70,11 +71,11 @@ final class AotTrainingRun {
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
     var rehearsal = new RehearsalSandbox().play(Rehearsal.Script.OF_A_COORDINATOR);
-RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
+    RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
     RestartTraining.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));
     rehearsal.join();
-Runtime.getRuntime().halt(0);
+    Runtime.getRuntime().halt(0);
   }
 
   private static void shakeHands(TlsCredentials credentials) {

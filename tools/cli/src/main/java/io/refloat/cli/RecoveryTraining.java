@@ -49,12 +49,14 @@ final class RecoveryTraining {
     Environment environment = Environment.system();
     var identity = new ServerIdentity(DOOMED, DOOMED, ANY_PORT);
     var server = ServerSettings.of(identity, layout.coordinators()).withAhead(OFTEN);
-    var fileNode = new FileNodeSettings(DOOMED + "-files", DOOMED, ANY_PORT, folder, layout.catalog());
-    try (
-        var storage = FileService.connect(layout.catalog());
+    var fileNode =
+        new FileNodeSettings(DOOMED + "-files", DOOMED, ANY_PORT, folder, layout.catalog());
+    try (var storage = FileService.connect(layout.catalog());
         var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
       var requests = new SampleRequests(client, environment);
-      try (var network = new GrpcNetwork(); var ofFileNode = new GrpcNetwork(); var _ = FileNode.start(fileNode, Disk.REAL, Timeouts.DEFAULT, ofFileNode, environment);
+      try (var network = new GrpcNetwork();
+          var ofFileNode = new GrpcNetwork();
+          var _ = FileNode.start(fileNode, Disk.REAL, Timeouts.DEFAULT, ofFileNode, environment);
           var _ = StorageServer.start(server, environment, network, storage)) {
         requests.awaitLive(DOOMED);
         requests.create(SHARDS);

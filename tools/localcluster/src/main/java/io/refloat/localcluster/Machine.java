@@ -72,11 +72,13 @@ public record Machine(int cores, long memoryMib) {
     options.add("-Xms" + (fixed ? heapMib : Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB)) + "m");
     options.add("-Xmx" + heapMib + "m");
     if (touched) {
-      options.add("-XX:+AlwaysPreTouch"); }
+      options.add("-XX:+AlwaysPreTouch");
+    }
     if (nodes < MANY_NODES || starved) {
       options.add("-D" + Jvm.NO_REHEARSAL_PROPERTY + "=true");
     }
-    if (nodes >= MANY_NODES) { options.addAll(prioritiesInACrowd(role).jvmOptions());
+    if (nodes >= MANY_NODES) {
+      options.addAll(prioritiesInACrowd(role).jvmOptions());
       // G1 answers a long pause with more of them, though here it was only waiting for a core.
       options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
     }

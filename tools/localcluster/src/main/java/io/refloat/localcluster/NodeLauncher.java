@@ -25,7 +25,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
     Files.createDirectories(folder.logs());
     List<String> command = refloatCommand(node);
     command.addAll(arguments(node));
-    
+
     ProcessBuilder builder = session.apply(command);
     builder.environment().putAll(site.environment());
     Process process =

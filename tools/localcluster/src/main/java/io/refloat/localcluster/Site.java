@@ -21,8 +21,6 @@ sealed interface Site {
 
   List<String> jvmOptions(Node node);
 
-  
-
   /** Further words for {@code refloat run ROLE}. */
   List<String> arguments(Node node);
 
@@ -60,8 +58,6 @@ sealed interface Site {
     public List<String> jvmOptions(Node node) {
       return Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node));
     }
-
-    
 
     @Override
     public List<String> arguments(Node node) {
@@ -105,8 +101,6 @@ sealed interface Site {
     public List<String> jvmOptions(Node node) {
       return Machine.current().jvmOptions(node.role(), plan, folder.collectorLog(node));
     }
-
-    
 
     @Override
     public List<String> arguments(Node node) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class LayoutTest {
@@ -77,8 +78,10 @@ class LayoutTest {
     var roomy = new Machine(32, 128 << 10);
     String touch = "-XX:+AlwaysPreTouch";
 
-    assertThat(roomy.priority(few)).isEmpty();
-    assertThat(roomy.priority(many)).startsWith("nice");
+    String nice = "-XX:JavaPriority5_To_OSPriority=10";
+    assertThat(roomy.jvmOptions(Role.SERVER, few, List.of())).doesNotContain(nice);
+    assertThat(roomy.jvmOptions(Role.SERVER, many, List.of()).contains(nice))
+        .isEqualTo(OS.LINUX.isCurrentOs());
     assertThat(roomy.jvmOptions(Role.SERVER, few, List.of())).doesNotContain(touch);
     assertThat(roomy.jvmOptions(Role.SERVER, many, List.of())).contains(touch);
     assertThat(new Machine(32, 32 << 10).jvmOptions(Role.SERVER, many, List.of()))

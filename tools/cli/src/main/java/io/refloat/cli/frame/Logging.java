@@ -1,7 +1,5 @@
 package io.refloat.cli.frame;
 
-import ch.qos.logback.core.filter.Filter;
-import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -9,6 +7,8 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -56,7 +56,7 @@ public final class Logging {
     queue.setQueueSize(MOST_WAITING_LINES);
     queue.setDiscardingThreshold(0);
     queue.setNeverBlock(true);
-queue.addFilter(new UnlessSilenced());
+    queue.addFilter(new UnlessSilenced());
     queue.addAppender(appender(context, System.err));
     queue.start();
     context.getLogger(source).setAdditive(false);
@@ -101,8 +101,10 @@ queue.addFilter(new UnlessSilenced());
     appender.setContext(context);
     appender.setEncoder(encoder);
     appender.setOutputStream(destination);
-appender.addFilter(new UnlessSilenced());
- appender.start(); return appender; }
+    appender.addFilter(new UnlessSilenced());
+    appender.start();
+    return appender;
+  }
 
   private static final class UnlessSilenced extends Filter<ILoggingEvent> {
     @Override

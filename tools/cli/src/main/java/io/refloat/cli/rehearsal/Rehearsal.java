@@ -48,15 +48,15 @@ public final class Rehearsal {
   }
 
   private final Environment environment;
-  private final InProcessNetwork network;
+  private final MemoryNetwork network;
   private final MemoryStorage storage;
   private final Queue<Coordinator> coordinators = new ArrayDeque<>();
   private final Queue<StorageServer> servers = new ArrayDeque<>();
 
   Rehearsal(Environment environment) {
     this.environment = environment;
-    network = new InProcessNetwork(environment);
-    storage = new MemoryStorage(environment, InProcessNetwork.CLUSTER_ID);
+    network = new MemoryNetwork(environment);
+    storage = new MemoryStorage(environment, MemoryNetwork.CLUSTER_ID);
   }
 
   /** Returns how many recoveries the last coordinator knew of. */
@@ -74,12 +74,12 @@ public final class Rehearsal {
         String heir = startServer(loss + 1);
         write(requests, script);
         requests.awaitLive(heir);
-        
+
         servers.remove().close();
         restAfter(() -> requests.revisit(script.backlog()));
       }
       coordinators.remove().close();
-return client.admin().status().getRecoveriesCount();
+      return client.admin().status().getRecoveriesCount();
     } finally {
       servers.forEach(StorageServer::close);
       coordinators.forEach(Coordinator::close);

@@ -77,7 +77,7 @@ public final class SampleRequests {
       Scan scan = Scan.range(key(anyRow()), ByteString.EMPTY).limit(ROWS_IN_A_SCAN);
       answers.add(table.scan(scan).nextPageAsync());
       RowChange swap = RowChange.of(key(anyRow())).put(FAMILY, COLUMN, COLUMN);
-answers.add(table.writeAsync(swap.onlyIf(FAMILY, COLUMN, COLUMN)));
+      answers.add(table.writeAsync(swap.onlyIf(FAMILY, COLUMN, COLUMN)));
       answers.add(table.writeAsync(change(anyRow(), Long.BYTES)));
     }
     answers.forEach(CompletableFuture::join);

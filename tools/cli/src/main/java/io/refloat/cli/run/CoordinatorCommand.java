@@ -1,8 +1,8 @@
 package io.refloat.cli.run;
 
-import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.StorageOption;
+import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.console.Console;
 import io.refloat.console.ConsoleSettings;
 import io.refloat.coordinator.Coordinator;
@@ -100,7 +100,7 @@ final class CoordinatorCommand extends NodeCommand {
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());
-process.rehearse(Rehearsal.Script.OF_A_COORDINATOR, timeouts.get().giveUp());
+    process.rehearse(Rehearsal.Script.OF_A_COORDINATOR, timeouts.get().giveUp());
     process.serve(
         () ->
             new Console(

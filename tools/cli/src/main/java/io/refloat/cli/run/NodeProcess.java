@@ -1,16 +1,16 @@
 package io.refloat.cli.run;
 
+import com.google.common.base.Suppliers;
 import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.cli.rehearsal.RehearsalSandbox;
-import io.refloat.localcluster.Jvm;
-import java.util.concurrent.CompletionException;
-import com.google.common.base.Suppliers;
 import io.refloat.environment.Environment;
+import io.refloat.localcluster.Jvm;
 import io.refloat.monitoring.HttpHandler;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.refloat.cli.run;
 
-import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.cli.frame.StorageOption;
+import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.LingerPolicy;
 import io.refloat.server.ServerIdentity;
@@ -117,7 +117,7 @@ final class ServerCommand extends NodeCommand {
         process.own(shared.connect(timeouts.get(), network, process.environment()));
     clusterId.guard(coordinators.get().id(), storage, network, shared.hdfs() == null);
     process.own(StorageServer.start(settings, process.environment(), network, storage));
-process.rehearse(Rehearsal.Script.OF_A_SERVER, timeouts.get().giveUp());
+    process.rehearse(Rehearsal.Script.OF_A_SERVER, timeouts.get().giveUp());
   }
 
   @Override

@@ -3,12 +3,12 @@ package io.refloat.cli.rehearsal;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;
-import io.refloat.environment.VersionGate;
-import io.refloat.environment.VersionRange;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Map;
@@ -17,29 +17,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One node's end of a network that has no sockets. Its addresses mean nothing outside it. */
-final class InProcessNetwork implements Network {
+final class MemoryNetwork implements Network {
   /** Of every node on it. */
-static final long CLUSTER_ID = 1;
+  static final long CLUSTER_ID = 1;
 
-private static final Status REFUSED =
+  private static final Status REFUSED =
       Status.UNAVAILABLE.withCause(new ConnectException("connection refused"));
 
   private final Environment environment;
   private final Map<Address, ServedPort> ports;
   private final VersionGate version = new VersionGate(VersionRange.OF_THIS_BUILD);
 
-  InProcessNetwork(Environment environment) {
+  MemoryNetwork(Environment environment) {
     this(environment, new ConcurrentHashMap<>());
   }
 
-  private InProcessNetwork(Environment environment, Map<Address, ServedPort> ports) {
+  private MemoryNetwork(Environment environment, Map<Address, ServedPort> ports) {
     this.environment = environment;
     this.ports = ports;
   }
 
   /** Another node's end of the same network. */
-  InProcessNetwork connect() {
-    return new InProcessNetwork(environment, ports);
+  MemoryNetwork connect() {
+    return new MemoryNetwork(environment, ports);
   }
 
   @Override
@@ -69,9 +69,13 @@ private static final Status REFUSED =
     return port;
   }
 
-  @Override public long cluster() { return CLUSTER_ID; }
+  @Override
+  public long cluster() {
+    return CLUSTER_ID;
+  }
 
-@Override public VersionGate version() {
+  @Override
+  public VersionGate version() {
     return version;
   }
 
@@ -85,7 +89,9 @@ private static final Status REFUSED =
   private final class ServedPort implements Listener {
     private final Address address;
     private final Routes routes;
-    private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
+
+    /** One for each call that has not been answered. */
+    private final Set<Runnable> resets = ConcurrentHashMap.newKeySet();
 
     ServedPort(Address address, Routes routes) {
       this.address = address;
@@ -100,13 +106,14 @@ private static final Status REFUSED =
     @Override
     public void close() {
       ports.remove(address, this);
-      unanswered.forEach(reply -> fail(reply, Status.UNAVAILABLE));
+      resets.forEach(Runnable::run);
     }
 
     @SuppressWarnings("unchecked") // the same method has the same types
     <Q, R> void serve(MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
-      unanswered.add(reply);
-      reply.whenComplete((_, _) -> unanswered.remove(reply));
+      Runnable reset = () -> fail(reply, Status.UNAVAILABLE);
+      resets.add(reset);
+      reply.whenComplete((_, _) -> resets.remove(reset));
       for (Routes.Route<?, ?> route : routes.all()) {
         if (route.method().getFullMethodName().equals(method.getFullMethodName())) {
           answer((Routes.Route<Q, R>) route, request, reply);
