@@ -15,6 +15,7 @@ import io.refloat.protocol.admin.DropTable;
 import io.refloat.protocol.admin.FinalizeUpgrade;
 import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.HoldTable;
+import io.refloat.protocol.admin.KeepSnapshot;
 import io.refloat.protocol.admin.MergeShards;
 import io.refloat.protocol.admin.MoveShard;
 import io.refloat.protocol.admin.SnapshotSource;
@@ -27,8 +28,10 @@ import io.refloat.protocol.admin.UndropTable;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -150,6 +153,26 @@ public final class OperationRequest {
   public static OperationRequest createSnapshot(String table, String snapshot) {
     return new OperationRequest(
         on(table).setCreateSnapshot(CreateSnapshot.newBuilder().setName(snapshot)));
+  }
+
+  /** The same, for one that the cluster deletes by itself at {@code expiry}. */
+  public static OperationRequest createSnapshot(String table, String snapshot, Instant expiry) {
+    return new OperationRequest(
+        on(table)
+            .setCreateSnapshot(
+                CreateSnapshot.newBuilder().setName(snapshot).setExpiresMicros(microsOf(expiry))));
+  }
+
+  /** Sets or changes the time at which the cluster deletes a snapshot. */
+  public static OperationRequest keepSnapshotUntil(String snapshot, Instant expiry) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder()
+            .setKeepSnapshot(
+                KeepSnapshot.newBuilder().setName(snapshot).setExpiresMicros(microsOf(expiry))));
+  }
+
+  private static long microsOf(Instant time) {
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 
   public static OperationRequest deleteSnapshot(String snapshot) {

@@ -10,6 +10,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
+import io.refloat.gateway.admin.BackupHandlers;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
@@ -41,7 +42,9 @@ public final class BigtablePlugin implements GatewayPlugin {
     var names = new ResourceNames(settings.instance());
     var calls = new CallDispatcher(settings.memoryBytes(), environment);
     addData(calls, client, names, network.version(), environment);
-    addAdmin(calls, new TableAdminHandlers(client.admin(), names));
+    var tables = new TableAdminHandlers(client.admin(), names);
+    addAdmin(calls, tables);
+    addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
 
     var ready = new AtomicBoolean();
     var self = DescribeReply.newBuilder().setName(settings.name()).setRack(settings.rack()).build();
@@ -99,6 +102,15 @@ public final class BigtablePlugin implements GatewayPlugin {
           names.checkInstance(request.getName(), request.getAppProfileId());
           return PingAndWarmResponse.getDefaultInstance();
         });
+  }
+
+  private static void addBackups(CallDispatcher calls, BackupHandlers backups) {
+    calls.addUnary(BigtableTableAdminGrpc.getCreateBackupMethod(), backups::create);
+    calls.addUnary(BigtableTableAdminGrpc.getGetBackupMethod(), backups::get);
+    calls.addUnary(BigtableTableAdminGrpc.getListBackupsMethod(), backups::list);
+    calls.addUnary(BigtableTableAdminGrpc.getUpdateBackupMethod(), backups::update);
+    calls.addUnary(BigtableTableAdminGrpc.getDeleteBackupMethod(), backups::delete);
+    calls.addUnary(BigtableTableAdminGrpc.getRestoreTableMethod(), backups::restore);
   }
 
   private static void addAdmin(CallDispatcher calls, TableAdminHandlers admin) {

@@ -36,6 +36,12 @@ class UnsupportedTest extends BigtableTestCase {
           "ListTables",
           "DeleteTable",
           "DropRowRange",
+          "CreateBackup",
+          "GetBackup",
+          "ListBackups",
+          "UpdateBackup",
+          "DeleteBackup",
+          "RestoreTable",
           "ModifyColumnFamilies");
 
   private static final List<MethodDescriptor<?, ?>> METHODS =

@@ -144,16 +144,17 @@ public final class TableAdminHandlers {
     }
   }
 
-  private void run(OperationRequest operation, GatewayCall call) {
+  /** Returns the id of the operation, which has completed. */
+  long run(OperationRequest operation, GatewayCall call) {
     call.beginChange();
-    admin.run(operation.withSubmitter(call.caller().orElse("gateway")), call.end());
+    return admin.run(operation.withSubmitter(call.caller().orElse("gateway")), call.end()).getId();
   }
 
   private TableInfo lookUp(String table, GatewayCall call) {
     return inTurn(call, () -> admin.table(table));
   }
 
-  private <T> T inTurn(GatewayCall call, Supplier<T> fetch) {
+  <T> T inTurn(GatewayCall call, Supplier<T> fetch) {
     listing.lock();
     try {
       call.checkAlive();

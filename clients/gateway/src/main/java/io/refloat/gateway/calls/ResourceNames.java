@@ -21,6 +21,24 @@ public record ResourceNames(Optional<String> onlyInstance) {
   private static final Pattern TABLE =
       Pattern.compile("(%s)/tables/([^/]{1,%d})".formatted(INSTANCE, Limits.MAX_NAME_LENGTH));
 
+  private static final Pattern BACKUP =
+      Pattern.compile(
+          "(%s)/clusters/[^/]{1,256}/backups/([^/]{1,%d})"
+              .formatted(INSTANCE, Limits.MAX_NAME_LENGTH));
+
+  /** A backup's full name, and two parts of it. Any cluster's name stands for this one. */
+  public record BackupName(String resource, String instance, String id) {}
+
+  public BackupName backup(String resource) {
+    Matcher parts = BACKUP.matcher(resource);
+    if (!parts.matches()) {
+      throw invalid(
+          "a backup is named projects/P/instances/I/clusters/C/backups/B, not '" + resource + "'");
+    }
+    checkServed(parts.group(1), "");
+    return new BackupName(resource, parts.group(1), parts.group(2));
+  }
+
   /** Returns the table's own name. */
   public String table(String resource, String appProfile) {
     Matcher parts = TABLE.matcher(resource);

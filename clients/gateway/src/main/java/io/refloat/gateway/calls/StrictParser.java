@@ -73,6 +73,14 @@ final class StrictParser {
       ModifyColumnFamiliesRequest name modifications ignore_warnings
       Modification id create update drop update_mask
       FieldMask paths
+      CreateBackupRequest parent backup_id backup
+      Backup name source_table expire_time start_time end_time size_bytes state backup_type
+      Timestamp seconds nanos
+      GetBackupRequest name
+      ListBackupsRequest parent page_size page_token
+      UpdateBackupRequest backup update_mask
+      DeleteBackupRequest name
+      RestoreTableRequest parent table_id backup
       """;
 
   private static final SetMultimap<String, String> SUPPORTED_FIELDS =

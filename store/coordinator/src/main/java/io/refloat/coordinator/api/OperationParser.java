@@ -18,6 +18,7 @@ import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.FamilyAlteration;
 import io.refloat.coordinator.operations.FamilyAlteration.Expectation;
 import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.KeepSnapshot;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
@@ -85,7 +86,13 @@ final class OperationParser {
       case CREATE_SNAPSHOT ->
           new CreateSnapshot(
               name("table", request.getTable()),
-              newSnapshotName(request.getCreateSnapshot().getName()));
+              newSnapshotName(request.getCreateSnapshot().getName()),
+              expiry(request.getCreateSnapshot().getExpiresMicros()),
+              RowKey.UNBOUNDED);
+      case KEEP_SNAPSHOT ->
+          new KeepSnapshot(
+              newSnapshotName(request.getKeepSnapshot().getName()),
+              expiry(request.getKeepSnapshot().getExpiresMicros()));
       case DELETE_SNAPSHOT ->
           new DeleteSnapshot(name("snapshot", request.getDeleteSnapshot().getName()));
       case CLONE_TABLE ->
@@ -132,6 +139,11 @@ final class OperationParser {
         name("backup", copy.getName()),
         new BackupLocation(copy.getWhere()),
         rate);
+  }
+
+  private static long expiry(long micros) {
+    require(micros >= 0, "a snapshot cannot expire before 1970");
+    return micros;
   }
 
   private static String newSnapshotName(String name) {

@@ -44,7 +44,9 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
   private static SnapshotHead headOf(BackupManifest manifest, String snapshot) {
     SnapshotHead head;
     try {
-      head = SnapshotCodec.decode(manifest.getHead().toBuilder().setName(snapshot).build());
+      head =
+          SnapshotCodec.decode(
+              manifest.getHead().toBuilder().setName(snapshot).clearExpiresMicros().build());
     } catch (RuntimeException e) {
       throw new BackupException("the backup is damaged: " + e.getMessage(), e);
     }

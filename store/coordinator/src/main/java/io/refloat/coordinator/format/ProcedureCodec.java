@@ -155,6 +155,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
       case 50 -> new FinalizeUpgrade(new ClusterVersion(in.integer()), in.text()).under(supported);
       case SnapshotOperationCodec.CREATE,
           SnapshotOperationCodec.DELETE,
+          SnapshotOperationCodec.KEEP,
           SnapshotOperationCodec.CLONE,
           SnapshotOperationCodec.REPLACE ->
           SnapshotOperationCodec.read(tag, in);

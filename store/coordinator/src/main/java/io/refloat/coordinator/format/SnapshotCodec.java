@@ -40,6 +40,7 @@ public final class SnapshotCodec {
         .setCreatedMicros(head.createdMicros())
         .setOrigin(head.origin())
         .setClockMillis(head.clock().toMillis())
+        .setExpiresMicros(head.expiresMicros())
         .build();
   }
 
@@ -83,6 +84,7 @@ public final class SnapshotCodec {
               .addAllParts(parts.stream().map(SnapshotCodec::encode).toList());
       case ClusterChange.SnapshotDamaged(_, var files) ->
           stored.getDamagedBuilder().addAllPaths(files);
+      case ClusterChange.SnapshotKept(_, long micros) -> stored.setExpiresMicros(micros);
       case ClusterChange.SnapshotDeleted _ -> stored.setDeleted(true);
       case ClusterChange.SnapshotCloned(_, var table, var age) ->
           age.ifPresent(stored.getClonedBuilder().setTable(table)::setMaxAgeMicros);
@@ -111,7 +113,8 @@ public final class SnapshotCodec {
         new ClusterInstant(stored.getTakenMicros(), TimeWire.decode(stored.getSteps())),
         stored.getCreatedMicros(),
         stored.getOrigin(),
-        Duration.ofMillis(stored.getClockMillis()));
+        Duration.ofMillis(stored.getClockMillis()),
+        stored.getExpiresMicros());
   }
 
   public static SnapshotPart decode(StoredSnapshotPart stored) {
@@ -159,6 +162,7 @@ public final class SnapshotCodec {
               new AssignmentEpoch(stored.getImported().getLatestEpoch()));
       case DAMAGED ->
           new ClusterChange.SnapshotDamaged(name, List.copyOf(stored.getDamaged().getPathsList()));
+      case EXPIRES_MICROS -> new ClusterChange.SnapshotKept(name, stored.getExpiresMicros());
       case DELETED -> new ClusterChange.SnapshotDeleted(name);
       case CLONED ->
           new ClusterChange.SnapshotCloned(

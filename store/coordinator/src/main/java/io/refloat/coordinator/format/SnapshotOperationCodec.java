@@ -7,6 +7,7 @@ import io.refloat.coordinator.operations.CloneTable;
 import io.refloat.coordinator.operations.CreateBackup;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.DeleteSnapshot;
+import io.refloat.coordinator.operations.KeepSnapshot;
 import io.refloat.coordinator.operations.ReplaceRows;
 import io.refloat.coordinator.operations.RestoreBackup;
 import io.refloat.coordinator.operations.SnapshotOperation;
@@ -20,21 +21,25 @@ final class SnapshotOperationCodec {
   static final int DELETE = 173;
   static final int CLONE = 174;
   static final int REPLACE = 175;
+  static final int KEEP = 197;
 
   private SnapshotOperationCodec() {}
 
   static void write(SnapshotOperation operation, StateEncoder out) {
     switch (operation) {
-      case CreateSnapshot(var table, var name, var reached) ->
+      case CreateSnapshot(var table, var name, long expires, var reached) ->
           write(
               out,
               CREATE,
               of(table, name, CloneOptions.NONE)
+                  .setExpiresMicros(expires)
                   .setFlushedBelow(ByteString.copyFrom(reached.bytes())));
       case CreateBackup(var order, int percent) ->
           TransferCodec.writeOperation(out, order, Optional.empty(), percent);
       case RestoreBackup(var order, var age, int percent) ->
           TransferCodec.writeOperation(out, order, age, percent);
+      case KeepSnapshot(var name, long expires) ->
+          write(out, KEEP, of("", name, CloneOptions.NONE).setExpiresMicros(expires));
       case DeleteSnapshot(var name) -> write(out, DELETE, of("", name, CloneOptions.NONE));
       case CloneTable(var name, var table, var options) ->
           write(out, CLONE, of(table, name, options));
@@ -69,7 +74,8 @@ final class SnapshotOperationCodec {
     CloneOptions options = CloneOptions.of(stored.getSource());
     RowKey reached = StateWire.key(stored.getFlushedBelow());
     return switch (tag) {
-      case CREATE -> new CreateSnapshot(table, name, reached);
+      case CREATE -> new CreateSnapshot(table, name, stored.getExpiresMicros(), reached);
+      case KEEP -> new KeepSnapshot(name, stored.getExpiresMicros());
       case DELETE -> new DeleteSnapshot(name);
       case CLONE -> new CloneTable(name, table, options);
       case REPLACE ->

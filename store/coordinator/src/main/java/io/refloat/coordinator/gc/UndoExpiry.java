@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the snapshots that are kept for undo: after their day, or sooner, oldest first, when
- * disks or the coordinator's memory run short. One that an operation is reading stays.
+ * disks or the coordinator's memory run short. Also deletes those whose operators have set them a
+ * time, once that has come. One that an operation is reading stays.
  */
 public final class UndoExpiry {
   private static final Logger log = LoggerFactory.getLogger(UndoExpiry.class);
@@ -36,6 +37,11 @@ public final class UndoExpiry {
   public void run(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     transaction.after(GarbageCollector.PAUSE, this::run);
     SnapshotRegistry snapshots = transaction.state().snapshots();
+    snapshots.expiring().stream()
+        .takeWhile(it -> it.expiresMicros() <= transaction.wallMicros())
+        .filter(it -> it.hasExpired(transaction.clock(), transaction.wallMicros()))
+        .toList()
+        .forEach(it -> tryToDelete(transaction, it.name(), "it has expired"));
     if (snapshots.forUndo().isEmpty()) {
       return;
     }
@@ -87,12 +93,20 @@ public final class UndoExpiry {
     var deleted = new ArrayList<Snapshot>();
     for (Snapshot due :
         transaction.state().snapshots().forUndo().stream().takeWhile(isDue).toList()) {
-      var deletion = new DeleteSnapshot(due.name());
-      if (transaction.areFree(deletion.locks(transaction.state()))) {
-        transaction.attribute(transaction.submit(deletion), "cluster (" + why + ")");
+      if (tryToDelete(transaction, due.name(), why)) {
         deleted.add(due);
       }
     }
     return deleted;
+  }
+
+  private static boolean tryToDelete(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, String name, String why) {
+    var deletion = new DeleteSnapshot(name);
+    boolean isFree = transaction.areFree(deletion.locks(transaction.state()));
+    if (isFree) {
+      transaction.attribute(transaction.submit(deletion), "cluster (" + why + ")");
+    }
+    return isFree;
   }
 }

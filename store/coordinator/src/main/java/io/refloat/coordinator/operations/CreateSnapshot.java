@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -20,12 +21,18 @@ import java.util.Optional;
  * Takes a snapshot of a table while it serves, and copies nothing. The snapshot has whole rows, and
  * every write that was acknowledged before it began.
  *
+ * @param expiresMicros as in {@link KeepSnapshot}
  * @param reached how far it has come, for operators
  */
-public record CreateSnapshot(String table, String name, RowKey reached)
+public record CreateSnapshot(String table, String name, long expiresMicros, RowKey reached)
     implements SnapshotOperation {
   public CreateSnapshot(String table, String name) {
-    this(table, name, RowKey.UNBOUNDED);
+    this(table, name, 0, RowKey.UNBOUNDED);
+  }
+
+  @Override
+  public Refusable storableAt(ClusterVersion version) {
+    return needing(expiresMicros == 0 ? ClusterVersion.V6 : ClusterVersion.V7, version);
   }
 
   @Override
@@ -39,7 +46,14 @@ public record CreateSnapshot(String table, String name, RowKey reached)
         .step("check", this::check, Step::done)
         .step("begin the snapshot", this::begin, step -> new SnapshotSteps(step, name).discard())
         .step("flush each shard and share its files", this::advance, this::withdraw)
-        .commit("finish", step -> step.remember(new CreateSnapshot(table, name)).done());
+        .commit("finish", this::finish);
+  }
+
+  private Next finish(Step<ClusterState, ClusterChange, Effect> step) {
+    if (expiresMicros != 0) {
+      step.change(new ClusterChange.SnapshotKept(name, expiresMicros));
+    }
+    return step.remember(new CreateSnapshot(table, name)).done();
   }
 
   private Next begin(Step<ClusterState, ClusterChange, Effect> step) {
@@ -57,7 +71,7 @@ public record CreateSnapshot(String table, String name, RowKey reached)
         .walk(
             walk -> {
               Optional<ShardState> next = walk.flush();
-              next.map(it -> new CreateSnapshot(table, name, it.range().start()))
+              next.map(it -> new CreateSnapshot(table, name, expiresMicros, it.range().start()))
                   .filter(it -> !equals(it))
                   .ifPresent(step::remember);
               return next;

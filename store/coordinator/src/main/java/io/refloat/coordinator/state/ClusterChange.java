@@ -130,6 +130,8 @@ public sealed interface ClusterChange {
   /** An operator has given up these of its files. */
   record SnapshotDamaged(String snapshot, List<String> files) implements OfSnapshot {}
 
+  record SnapshotKept(String snapshot, long expiresMicros) implements OfSnapshot {}
+
   record SnapshotDeleted(String snapshot) implements OfSnapshot {}
 
   /** Like {@link TableAdded}, but with the snapshot's families, and a shard for each part. */

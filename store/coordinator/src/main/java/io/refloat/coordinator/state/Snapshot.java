@@ -91,6 +91,10 @@ public record Snapshot(
     return new Snapshot(head, grown.parts, latest, sum);
   }
 
+  Snapshot expiringAt(long micros) {
+    return new Snapshot(head.expiringAt(micros), parts, latestEpoch, totals);
+  }
+
   Snapshot givingUp(List<String> paths) {
     List<SnapshotPart> marked =
         parts.stream()

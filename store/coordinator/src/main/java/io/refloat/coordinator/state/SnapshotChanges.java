@@ -18,6 +18,8 @@ record SnapshotChanges(ClusterState state) {
           adopt(all.get(name), parts, epoch);
       case ClusterChange.SnapshotDamaged(var name, var files) ->
           all.put(all.get(name).givingUp(files));
+      case ClusterChange.SnapshotKept(var name, long micros) ->
+          all.put(all.get(name).expiringAt(micros));
       case ClusterChange.SnapshotDeleted(var name) -> delete(all.get(name));
       case ClusterChange.SnapshotCloned(var name, var table, var age) ->
           addTable(all.get(name), table, age, TableState.Stage.CREATING);

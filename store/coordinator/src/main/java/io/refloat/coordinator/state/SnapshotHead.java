@@ -5,6 +5,7 @@ import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A snapshot without its parts.
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param takenAt no later than its beginning. A clone's limits on age can be raised as of then
  * @param createdMicros the wall clock, for display
  * @param clock that of the procedure engine, which no wrong wall clock can hasten
+ * @param expiresMicros when an operator wants it deleted, or 0 for never
  */
 public record SnapshotHead(
     String name,
@@ -22,9 +24,32 @@ public record SnapshotHead(
     ClusterInstant takenAt,
     long createdMicros,
     SnapshotOrigin origin,
-    Duration clock) {
+    Duration clock,
+    long expiresMicros) {
   /** For how long an operation can be undone. */
   public static final Duration UNDO_PERIOD = Duration.ofDays(1);
+
+  public SnapshotHead(
+      String name,
+      TableDescriptor schema,
+      RowKeyRange range,
+      ClusterInstant takenAt,
+      long createdMicros,
+      SnapshotOrigin origin,
+      Duration clock) {
+    this(name, schema, range, takenAt, createdMicros, origin, clock, 0);
+  }
+
+  SnapshotHead expiringAt(long micros) {
+    return new SnapshotHead(name, schema, range, takenAt, createdMicros, origin, clock, micros);
+  }
+
+  /** Both clocks must say so, so that neither alone can delete it early. */
+  public boolean hasExpired(Duration engineClock, long wallMicros) {
+    return expiresMicros != 0
+        && wallMicros >= expiresMicros
+        && TimeUnit.MICROSECONDS.convert(engineClock.minus(clock)) >= expiresMicros - createdMicros;
+  }
 
   /** Whether it is kept only so that an operation can be undone, and may be deleted unasked. */
   public boolean isForUndo() {

@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The snapshots of all tables, with those that are still being taken. */
 public final class SnapshotRegistry {
@@ -25,6 +27,9 @@ public final class SnapshotRegistry {
           Comparator.comparing(SnapshotHead::clock)
               .thenComparingLong(head -> head.schema().table().value())
               .thenComparing(SnapshotHead::name));
+  private final Set<SnapshotHead> expiring =
+      new TreeSet<>(
+          Comparator.comparingLong(SnapshotHead::expiresMicros).thenComparing(SnapshotHead::name));
   private long weight;
   private long undoWeight;
 
@@ -47,6 +52,11 @@ public final class SnapshotRegistry {
     return Collections.unmodifiableCollection(forUndo.values());
   }
 
+  /** Those that have been given a time to expire, the earliest first. */
+  public Collection<SnapshotHead> expiring() {
+    return Collections.unmodifiableSet(expiring);
+  }
+
   public long weight() {
     return weight;
   }
@@ -65,6 +75,9 @@ public final class SnapshotRegistry {
     named(snapshot.name()).ifPresent(this::remove);
     byName.put(snapshot.name(), snapshot);
     weight += snapshot.weight();
+    if (snapshot.head().expiresMicros() != 0) {
+      expiring.add(snapshot.head());
+    }
     if (snapshot.head().isForUndo()) {
       forUndo.put(snapshot.head(), snapshot);
       undoWeight += snapshot.weight();
@@ -73,6 +86,7 @@ public final class SnapshotRegistry {
 
   void remove(Snapshot snapshot) {
     byName.remove(snapshot.name());
+    expiring.remove(snapshot.head());
     weight -= snapshot.weight();
     if (forUndo.remove(snapshot.head()) != null) {
       undoWeight -= snapshot.weight();

@@ -15,11 +15,13 @@ import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
 import io.refloat.protocol.admin.SnapshotSummary;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +146,23 @@ class SnapshotsTest extends SnapshotTestCase {
               deleteRange("t", copyFromUtf8("7"), copyFromUtf8("7")), Code.INVALID, "has no keys");
           assertThat(it.rows("t")).isEqualTo(ROWS);
           assertThat(it.admin().snapshots()).hasSize(1);
+        });
+  }
+
+  @Test
+  void aSnapshotGoesAtTheLastTimeThatItWasGivenWhateverTheWallClockDoes() {
+    run(
+        session -> {
+          PlainCluster cluster = session.cluster();
+          Instant now = Instant.ofEpochMilli(cluster.simulation.driver().wallMicros() / 1_000);
+          session.run(OperationRequest.createSnapshot("t", "s", now.plusSeconds(10)));
+          session.run(OperationRequest.keepSnapshotUntil("s", now.plusSeconds(60)));
+          cluster.restartAll(cluster.storage);
+          cluster.node("coordinator").jumpClock(Duration.ofDays(1));
+
+          cluster.sleep(Duration.ofSeconds(50));
+          assertThat(session.admin().snapshot("s")).isPresent();
+          cluster.await("it has expired", () -> session.admin().snapshots().isEmpty());
         });
   }
 }

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -157,12 +158,18 @@ final class Reading {
       out.println(printed.row() + "  " + printed.column() + "  " + time + "  " + value);
     }
     if (position % CELLS_BETWEEN_CHECKS == CELLS_BETWEEN_CHECKS - 1 && out.checkError()) {
-      throw new CommandFailure("cannot write to standard output");
+      throw new CommandFailure("cannot write the output: its disk is full, or its reader has left");
     }
   }
 
   /** No text begins with either byte, and every counter of ordinary size does. */
   private static boolean looksLikeCounter(ByteString value) {
     return value.size() == Long.BYTES && (value.byteAt(0) == 0 || value.byteAt(0) == -1);
+  }
+
+  /** For a copy: as {@code import} reads them, and every version unless fewer were asked for. */
+  void useExportFormat() {
+    tsv = true;
+    versions = Objects.requireNonNullElse(versions, Integer.MAX_VALUE);
   }
 }

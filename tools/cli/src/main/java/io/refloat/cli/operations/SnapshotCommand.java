@@ -1,5 +1,6 @@
 package io.refloat.cli.operations;
 
+import io.refloat.cli.data.ExportCommand;
 import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
@@ -24,11 +25,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "snapshot",
     description =
-        "Take, list and delete snapshots of tables. See also 'table clone' and 'table restore'.",
+        "Take, list, export and delete snapshots of tables. See also 'table clone' and 'table restore'.",
     footer = "refloat snapshot create metrics before-migration",
     subcommands = {
       SnapshotCommand.Create.class,
       SnapshotCommand.ListAll.class,
+      ExportCommand.class,
       SnapshotCommand.Delete.class
     })
 public final class SnapshotCommand {

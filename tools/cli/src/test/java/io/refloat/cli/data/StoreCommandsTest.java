@@ -670,6 +670,25 @@ class StoreCommandsTest {
     }
   }
 
+  @Test
+  void aSnapshotIsExportedAsItWasWithAFileForEachShard(@TempDir Path to) {
+    succeed("table create kept --family m,versions=2 --shards 2");
+    String low = "0\tm:q\tnew\t@2\n0\tm:q\told\t@1\n";
+    String high = "f\tm:q\tv\t@1\n";
+    importInto("kept", low + high);
+    succeed("snapshot create kept to-export");
+    succeed("delete kept f");
+
+    succeed("snapshot export to-export --to " + to);
+
+    assertThat(to.resolve("part-0000000.tsv")).content(UTF_8).isEqualTo(low);
+    assertThat(to.resolve("part-0000001.tsv")).content(UTF_8).isEqualTo(high);
+    assertThat(to.resolve("_SUCCESS")).exists();
+    assertThat(succeed("table list").out()).doesNotContain("export-");
+    fail("snapshot export to-export --to " + to, "is not empty");
+    succeed("snapshot delete to-export --yes");
+  }
+
   private static Invocation importInto(String table, String lines) {
     return importInto(table, lines.getBytes(UTF_8));
   }

@@ -1,0 +1,215 @@
+package io.refloat.gateway.admin;
+
+import static io.refloat.gateway.calls.CallStatuses.failure;
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+import static io.refloat.gateway.calls.CallStatuses.unimplemented;
+
+import com.google.bigtable.admin.v2.Backup;
+import com.google.bigtable.admin.v2.BackupInfo;
+import com.google.bigtable.admin.v2.CreateBackupMetadata;
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
+import com.google.bigtable.admin.v2.GetBackupRequest;
+import com.google.bigtable.admin.v2.GetTableRequest;
+import com.google.bigtable.admin.v2.ListBackupsRequest;
+import com.google.bigtable.admin.v2.ListBackupsResponse;
+import com.google.bigtable.admin.v2.RestoreInfo;
+import com.google.bigtable.admin.v2.RestoreSourceType;
+import com.google.bigtable.admin.v2.RestoreTableMetadata;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
+import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateBackupRequest;
+import com.google.longrunning.Operation;
+import com.google.protobuf.Any;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
+import io.grpc.Status;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.environment.Environment;
+import io.refloat.gateway.calls.GatewayCall;
+import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.gateway.calls.ResourceNames.BackupName;
+import io.refloat.protocol.admin.SnapshotOrigin;
+import io.refloat.protocol.admin.SnapshotSummary;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bigtable's backups. They lie in the cluster that made them, so here each is the operator's
+ * snapshot of the same name. A long-running operation is answered when it is done, so nobody need
+ * poll it.
+ */
+public final class BackupHandlers {
+  private static final int MAX_PER_PAGE = 1_000;
+  private static final long LAST_SECOND = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
+
+  private final Admin admin;
+  private final TableAdminHandlers tables;
+  private final ResourceNames names;
+  private final Environment environment;
+
+  public BackupHandlers(
+      Admin admin, TableAdminHandlers tables, ResourceNames names, Environment environment) {
+    this.admin = admin;
+    this.tables = tables;
+    this.names = names;
+    this.environment = environment;
+  }
+
+  public Operation create(CreateBackupRequest request, GatewayCall call) {
+    BackupName name = nameIn(request.getParent(), request.getBackupId());
+    Backup wanted = request.getBackup();
+    String table = names.table(wanted.getSourceTable());
+    if (wanted.getBackupType() == Backup.BackupType.HOT ) {
+      throw unimplemented("a hot backup");
+    }
+    long id = tables.run(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call);
+    Backup made = lookUp(name);
+    var metadata =
+        CreateBackupMetadata.newBuilder()
+            .setName(made.getName())
+            .setSourceTable(made.getSourceTable())
+            .setStartTime(made.getStartTime())
+            .setEndTime(made.getEndTime());
+    return done(made.getName(), id, metadata.build(), made);
+  }
+
+  public Backup get(GetBackupRequest request, GatewayCall call) {
+    return lookUp(names.backup(request.getName()));
+  }
+
+  public ListBackupsResponse list(ListBackupsRequest request, GatewayCall call) {
+    var _ = nameIn(request.getParent(), "-");
+    
+    if (request.getPageSize() < 0) {
+      throw invalid("page_size cannot be negative");
+    }
+    int size =
+        request.getPageSize() == 0 ? MAX_PER_PAGE : Math.min(request.getPageSize(), MAX_PER_PAGE);
+    List<SnapshotSummary> rest =
+        tables.inTurn(
+            call,
+            () ->
+                admin.snapshots().stream()
+                    .filter(
+                        it -> isBackup(it) && it.getName().compareTo(request.getPageToken()) > 0)
+                    .limit(size + 1)
+                    .toList());
+    var page = ListBackupsResponse.newBuilder();
+    rest.stream()
+        .limit(size)
+        .forEach(it -> page.addBackups(describe(nameIn(request.getParent(), it.getName()), it)));
+    return page.setNextPageToken(rest.size() > size ? rest.get(size - 1).getName() : "").build();
+  }
+
+  public Backup update(UpdateBackupRequest request, GatewayCall call) {
+    BackupName name = names.backup(request.getBackup().getName());
+    if (!Set.copyOf(request.getUpdateMask().getPathsList()).equals(Set.of("expire_time"))) {
+      throw invalid("the update_mask must be expire_time");
+    }
+    tables.run(OperationRequest.keepSnapshotUntil(name.id(), expiryOf(request.getBackup())), call);
+    return lookUp(name);
+  }
+
+  public Empty delete(DeleteBackupRequest request, GatewayCall call) {
+    BackupName name = names.backup(request.getName());
+    var _ = lookUp(name);
+    tables.run(OperationRequest.deleteSnapshot(name.id()), call);
+    return Empty.getDefaultInstance();
+  }
+
+  public Operation restore(RestoreTableRequest request, GatewayCall call) {
+    String resource = request.getParent() + "/tables/" + request.getTableId();
+    String table = names.table(resource);
+    BackupName name = names.backup(request.getBackup());
+    Backup source = lookUp(name);
+    long id = tables.run(OperationRequest.cloneTable(name.id(), table), call);
+    var origin =
+        BackupInfo.newBuilder()
+            .setBackup(source.getName())
+            .setSourceTable(source.getSourceTable())
+            .setStartTime(source.getStartTime())
+            .setEndTime(source.getEndTime());
+    var metadata =
+        RestoreTableMetadata.newBuilder()
+            .setName(resource)
+            .setSourceType(RestoreSourceType.BACKUP)
+            .setBackupInfo(origin);
+    Table.Builder made =
+        tables.get(GetTableRequest.newBuilder().setName(resource).build(), call).toBuilder()
+            .setRestoreInfo(
+                RestoreInfo.newBuilder()
+                    .setSourceType(RestoreSourceType.BACKUP)
+                    .setBackupInfo(origin));
+    return done(resource, id, metadata.build(), made.build());
+  }
+
+  private BackupName nameIn(String cluster, String id) {
+    return names.backup(cluster + "/backups/" + id);
+  }
+
+  private Backup lookUp(BackupName name) {
+    return admin
+        .snapshot(name.id())
+        .filter(BackupHandlers::isBackup)
+        .map(it -> describe(name, it))
+        .orElseThrow(() -> failure(Status.NOT_FOUND, "there is no backup '" + name.id() + "'"));
+  }
+
+  /**
+   * Only the cluster's own snapshots, for copies that are under way, have a colon in their names.
+   */
+  private static boolean isBackup(SnapshotSummary snapshot) {
+    return snapshot.getOrigin() == SnapshotOrigin.OPERATOR && !snapshot.getName().contains(":");
+  }
+
+  private Instant expiryOf(Backup wanted) {
+    Timestamp time = wanted.getExpireTime();
+    long now = TimeUnit.MICROSECONDS.toSeconds(environment.wallMicros());
+    if (time.getSeconds() <= now || time.getSeconds() > LAST_SECOND) {
+      throw invalid("a backup needs an expire_time in the future");
+    }
+    return Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
+  }
+
+  private static Backup describe(BackupName name, SnapshotSummary snapshot) {
+    Timestamp taken = timestampOf(snapshot.getCreatedMicros());
+    var backup =
+        Backup.newBuilder()
+            .setName(name.resource())
+            .setSourceTable(name.instance() + "/tables/" + snapshot.getTable())
+            .setStartTime(taken)
+            .setSizeBytes(snapshot.getStoredBytes())
+            .setBackupType(Backup.BackupType.STANDARD)
+            .setState(Backup.State.CREATING);
+    if (snapshot.getState() != SnapshotSummary.State.TAKING) {
+      backup.setState(Backup.State.READY).setEndTime(taken);
+    }
+    if (snapshot.getExpiresMicros() != 0) {
+      backup.setExpireTime(timestampOf(snapshot.getExpiresMicros()));
+    }
+    return backup.build();
+  }
+
+  private static Timestamp timestampOf(long micros) {
+    Instant time = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    return Timestamp.newBuilder()
+        .setSeconds(time.getEpochSecond())
+        .setNanos(time.getNano())
+        .build();
+  }
+
+  private static Operation done(String resource, long id, Message metadata, Message response) {
+    return Operation.newBuilder()
+        .setName("operations/" + resource + "/operations/" + id)
+        .setDone(true)
+        .setMetadata(Any.pack(metadata))
+        .setResponse(Any.pack(response))
+        .build();
+  }
+}

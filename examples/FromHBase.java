@@ -1,0 +1,180 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.refloat.client.BulkLoad;
+import io.refloat.client.Cell;
+import io.refloat.client.Cells;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Row;
+import io.refloat.client.Scan;
+import io.refloat.protocol.table.Granularity;
+import io.refloat.shaded.com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.RegionInfo;
+
+/** Copies a table from HBase, or compares the two, region by region. See docs/from-hbase.md. */
+public record FromHBase(Connection hbase, TableName source, RefloatClient refloat, String target) {
+  public static void main(String[] args) throws IOException {
+    if (args.length != 4 || !List.of("copy", "compare").contains(args[0])) {
+      System.err.println("usage: FromHBase copy|compare HBASE_TABLE REFLOAT_ADDRESS TABLE");
+      System.exit(2);
+    }
+    boolean same;
+    try (Connection hbase = ConnectionFactory.createConnection(); // reads hbase-site.xml
+        var admin = hbase.getAdmin();
+        RefloatClient refloat = RefloatClient.connect(args[2])) {
+      var tables = new FromHBase(hbase, TableName.valueOf(args[1]), refloat, args[3]);
+      List<Family> families = tables.families(admin);
+      List<ByteString> splits =
+          admin.getRegions(tables.source).stream()
+              .map(RegionInfo::getStartKey)
+              .map(ByteString::copyFrom)
+              .filter(key -> !key.isEmpty())
+              .distinct()
+              .sorted(ByteString.unsignedLexicographicalComparator())
+              .toList();
+      if (args[0].equals("copy")) {
+        tables.copy(families, splits);
+      }
+      same = tables.compare(families, splits);
+    }
+    System.exit(same ? 0 : 1);
+  }
+
+  private List<Family> families(org.apache.hadoop.hbase.client.Admin admin) throws IOException {
+    var families = new ArrayList<Family>();
+    for (var it : admin.getDescriptor(source).getColumnFamilies()) {
+      int seconds = it.getTimeToLive() == HConstants.FOREVER ? 0 : it.getTimeToLive();
+      if (seconds > 0 && it.getMinVersions() > 0) {
+        System.err.println(it.getNameAsString() + " has MIN_VERSIONS, so it gets no limit on age");
+        seconds = 0;
+      }
+      families.add(
+          new Family(it.getNameAsString(), it.getMaxVersions(), Duration.ofSeconds(seconds)));
+    }
+    return families;
+  }
+
+  private void copy(List<Family> families, List<ByteString> splits) {
+    refloat.admin().run(OperationRequest.createTable(target, families, splits, Granularity.MILLIS));
+    try (BulkLoad load = refloat.beginBulkLoad(target)) {
+      load.commit(
+          ranges(splits).parallelStream().flatMap(it -> stage(it, load.id()).stream()).toList());
+    }
+  }
+
+  /** On a large table, this is the task to give to Spark or MapReduce. */
+  private List<Long> stage(Scan range, long load) {
+    try (BulkLoad part = refloat.joinBulkLoad(load)) {
+      readHBase(range, part::put);
+      return part.writeFiles();
+    }
+  }
+
+  private boolean compare(List<Family> families, List<ByteString> splits) {
+    Map<String, Long> since =
+        families.stream().collect(Collectors.toMap(Family::name, FromHBase::oldestCompared));
+    long differing = ranges(splits).parallelStream().filter(it -> !isSame(it, since)).count();
+    System.out.printf("%d of %d ranges differ%n", differing, splits.size() + 1);
+    return differing == 0;
+  }
+
+  /** A cell in the last tenth of its life might expire between the two reads. */
+  private static long oldestCompared(Family family) {
+    long age = family.maxAge().toMillis();
+    return age == 0 ? 0 : 1_000 * (System.currentTimeMillis() - age + age / 10);
+  }
+
+  private boolean isSame(Scan range, Map<String, Long> since) {
+    var there = new Digest(since);
+    var here = new Digest(since);
+    readHBase(range, there::add);
+    for (Row row :
+        refloat.table(target).scan(range.select(Cells.NEWEST.versions(Integer.MAX_VALUE)))) {
+      row.cells().forEach(cell -> here.add(row.key(), cell));
+    }
+    boolean same = there.cells == here.cells && there.sum == here.sum;
+    System.out.printf(
+        "%s from '%s': %d cells in HBase, %d in Refloat%n",
+        same ? "same" : "DIFFERENT",
+        org.apache.hadoop.hbase.util.Bytes.toStringBinary(range.start().toByteArray()),
+        there.cells,
+        here.cells);
+    return same;
+  }
+
+  private void readHBase(Scan range, BiConsumer<ByteString, Cell> action) {
+    var scan =
+        new org.apache.hadoop.hbase.client.Scan()
+            .withStartRow(range.start().toByteArray())
+            .withStopRow(range.end().toByteArray())
+            .readAllVersions()
+            .setAllowPartialResults(true)
+            .setCacheBlocks(false);
+    try (var table = hbase.getTable(source);
+        var results = table.getScanner(scan)) {
+      for (var result : results) {
+        ByteString row = ByteString.copyFrom(result.getRow());
+        for (var it : result.rawCells()) {
+          action.accept(
+              row,
+              new Cell(
+                  new String(CellUtil.cloneFamily(it), UTF_8),
+                  ByteString.copyFrom(CellUtil.cloneQualifier(it)),
+                  Math.multiplyExact(it.getTimestamp(), 1_000),
+                  ByteString.copyFrom(CellUtil.cloneValue(it))));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Scan> ranges(List<ByteString> splits) {
+    var ranges = new ArrayList<Scan>();
+    for (int i = 0; i <= splits.size(); i++) {
+      ByteString start = i == 0 ? ByteString.EMPTY : splits.get(i - 1);
+      ByteString end = i == splits.size() ? ByteString.EMPTY : splits.get(i);
+      ranges.add(Scan.range(start, end).inPieces());
+    }
+    return ranges;
+  }
+
+  /** A sum of hashes, so that the order of families does not matter. */
+  private static final class Digest {
+    private final Map<String, Long> since;
+    private long cells;
+    private long sum;
+
+    Digest(Map<String, Long> since) {
+      this.since = since;
+    }
+
+    void add(ByteString row, Cell cell) {
+      if (cell.timestampMicros() >= since.getOrDefault(cell.family(), 0L)) {
+        var parts =
+            List.of(row, ByteString.copyFromUtf8(cell.family()), cell.qualifier(), cell.value());
+        var all = ByteBuffer.allocate(8 + parts.stream().mapToInt(it -> 4 + it.size()).sum());
+        parts.forEach(it -> it.copyTo(all.putInt(it.size())));
+        all.putLong(cell.timestampMicros());
+        sum += UUID.nameUUIDFromBytes(all.array()).getLeastSignificantBits();
+        cells++;
+      }
+    }
+  }
+}

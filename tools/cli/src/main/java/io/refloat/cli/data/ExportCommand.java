@@ -1,0 +1,128 @@
+package io.refloat.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Output;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Scan;
+import io.refloat.client.ShardInfo;
+import io.refloat.client.Table;
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat snapshot export}. */
+@Command(
+    name = "export",
+    description = {
+      "Write a snapshot to a folder as 'refloat import' reads it, with a file for each shard, and with every version unless --versions is given.",
+      "The file _SUCCESS appears last. The shards are read at once, from a clone that is dropped afterwards."
+    },
+    footer = "refloat snapshot export monday --to exported")
+public final class ExportCommand extends ClientCommand {
+  private static final int MOST_JOBS = 256;
+
+  @Parameters(paramLabel = "NAME")
+  private String snapshot;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "A new or empty one.")
+  private Path folder;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "Shards to read at once. Default: 8.")
+  private int jobs = 8;
+
+  @Mixin private Reading reading;
+
+  @Override
+  protected void run(RefloatClient client) throws IOException, InterruptedException {
+    if (jobs < 1 || jobs > MOST_JOBS) {
+      throw new CommandFailure("--jobs takes from 1 to " + MOST_JOBS);
+    }
+    requireEmptyFolder();
+    reading.useExportFormat();
+    Admin admin = client.admin();
+    String clone = "export-" + UUID.randomUUID();
+    admin.run(OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO));
+    OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken(clone);
+    var ifInterrupted = new Thread(() -> admin.submit(drop));
+    Runtime.getRuntime().addShutdownHook(ifInterrupted);
+    long cells;
+    try {
+      cells = exportAll(client.table(clone), admin.shards(clone));
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(ifInterrupted);
+      admin.run(drop);
+    }
+    Files.createFile(folder.resolve("_SUCCESS"));
+    output().result(Map.of("cells", cells), () -> "Exported " + cells + " cell(s).");
+  }
+
+  private void requireEmptyFolder() throws IOException {
+    try (Stream<Path> contents = Files.list(Files.createDirectories(folder))) {
+      if (contents.findAny().isPresent()) {
+        throw new CommandFailure(folder + " is not empty");
+      }
+    }
+  }
+
+  private long exportAll(Table table, List<ShardInfo> shards) throws InterruptedException {
+    ExecutorService threads = Executors.newFixedThreadPool(jobs);
+    try {
+      var parts = new ExecutorCompletionService<Long>(threads);
+      for (int i = 0; i < shards.size(); i++) {
+        Scan scan = Scan.range(shards.get(i).start(), shards.get(i).end());
+        Path file = folder.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
+        var _ = parts.submit(() -> export(table, scan, file));
+      }
+      long cells = 0;
+      for (int done = 0; done < shards.size(); done++) {
+        output().progress("exported %,d of %,d shards".formatted(done, shards.size()));
+        cells += parts.take().get();
+      }
+      return cells;
+    } catch (ExecutionException e) {
+      throw new CommandFailure(
+          "the export is not whole: " + requireNonNull(e.getCause()).getMessage(), e);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private long export(Table table, Scan scan, Path path) throws IOException {
+    try (var file = new FileOutputStream(path.toFile())) {
+      var out = new PrintStream(new BufferedOutputStream(file, 1 << 16), false, UTF_8);
+      long cells = reading.print(table, scan, new Output(out, System.err, false));
+      if (out.checkError()) {
+        throw new IOException("cannot write " + path);
+      }
+      file.getFD().sync();
+      return cells;
+    }
+  }
+}
