@@ -18,7 +18,9 @@ public record BackupId(String name, String attempt) {
   private static final Pattern OWN = Pattern.compile(NAME + "/" + ATTEMPT);
   private static final Pattern HEADER =
       Pattern.compile(BACKUPS + "(" + NAME + ")/(" + ATTEMPT + ")\\.header");
-  private static final Pattern FILE = Pattern.compile(FILES + ATTEMPT + "/[0-9a-f]{64}");
+  private static final Pattern FILE =
+      Pattern.compile(
+          FILES + ATTEMPT + "/[0-9a-f]{64}(" + Pattern.quote(ObjectChecksum.BY_PIECES) + ")?");
 
   public BackupId {
     if (!OWN.matcher(name + "/" + attempt).matches()) {

@@ -1,9 +1,5 @@
 package io.refloat.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -14,7 +10,7 @@ import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 
-/** Objects that end in the SHA-256 of their key and their contents. */
+/** Objects that end in their {@link ObjectChecksum}. */
 record CheckedObjects(ObjectStore store) {
   static final int CHUNK_BYTES = 1 << 20;
 
@@ -32,14 +28,14 @@ record CheckedObjects(ObjectStore store) {
   }
 
   void write(String key, Source source) throws IOException {
-    Hasher checksum = checksumOf(key);
+    var checksum = new ObjectChecksum(key);
     try (ObjectStore.Upload upload = store.create(key)) {
       source.writeTo(
           (bytes, from, length) -> {
-            checksum.putBytes(bytes, from, length);
+            checksum.add(bytes, from, length);
             upload.write(bytes, from, length);
           });
-      upload.write(checksum.hash().asBytes(), 0, CHECKSUM_BYTES);
+      upload.write(checksum.finish(), 0, CHECKSUM_BYTES);
       upload.commit();
     }
   }
@@ -53,19 +49,19 @@ record CheckedObjects(ObjectStore store) {
   /** What the sink has been given is right only once this has returned. */
   void read(String key, long bytes, Sink sink) throws IOException {
     requireSize(key, bytes);
-    Hasher checksum = checksumOf(key);
+    var checksum = new ObjectChecksum(key);
     var chunk = new byte[(int) Math.min(bytes, CHUNK_BYTES)];
     try (InputStream in = store.open(key)) {
       for (long left = bytes; left > 0; ) {
         int length = (int) Math.min(left, chunk.length);
         ByteStreams.readFully(in, chunk, 0, length);
-        checksum.putBytes(chunk, 0, length);
+        checksum.add(chunk, 0, length);
         sink.accept(chunk, 0, length);
         left -= length;
       }
       var stored = new byte[CHECKSUM_BYTES];
       ByteStreams.readFully(in, stored);
-      if (!Arrays.equals(stored, checksum.hash().asBytes())) {
+      if (!Arrays.equals(stored, checksum.finish())) {
         throw new BackupException(key + " is damaged: its checksum is wrong");
       }
     } catch (NoSuchFileException _) {
@@ -106,9 +102,5 @@ record CheckedObjects(ObjectStore store) {
 
   private static BackupException missing(String key) {
     return new BackupException(key + " is missing, so the backup is damaged");
-  }
-
-  private static Hasher checksumOf(String key) {
-    return Hashing.sha256().newHasher().putString(key, UTF_8);
   }
 }

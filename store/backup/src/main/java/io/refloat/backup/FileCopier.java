@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Throttle;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupsGrpc;
@@ -18,23 +20,32 @@ import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A server's part in backups and restores: it copies files to and from a repository, at a pace. */
 public final class FileCopier {
   /** Covers a sorted file's footer, and the end of what that describes. */
   private static final int FINGERPRINT_BYTES = 16 << 10;
 
+  private static final int FILES_AT_ONCE = 4;
+
   private final SharedStorage storage;
+  private final VersionGate version;
   private final Environment environment;
   private final Throttle throttle;
   private final Map<CopyFilesRequest, CompletableFuture<CopyFilesReply>> running =
       new ConcurrentHashMap<>();
 
-  public FileCopier(SharedStorage storage, Environment environment) {
+  public FileCopier(SharedStorage storage, VersionGate version, Environment environment) {
+    this.version = version;
     this.storage = storage;
     this.environment = environment;
     throttle = new Throttle(environment, Duration.ZERO);
@@ -61,12 +72,13 @@ public final class FileCopier {
     var reply = CopyFilesReply.newBuilder();
     try (BackupRepository repository = new BackupLocation(request.getWhere()).open()) {
       repository.requireBegun(id);
-      for (BackupFile file : request.getFilesList()) {
-        reply.addFiles(
-            request.getRestore()
-                ? restore(repository.objects(), file, request.getBytesPerSecond())
-                : backUp(repository.objects(), id, file, request.getBytesPerSecond()));
-      }
+      reply.addAllFiles(
+          copyEach(
+              request.getFilesList(),
+              file ->
+                  request.getRestore()
+                      ? restore(repository.objects(), file, request.getBytesPerSecond())
+                      : backUp(repository.objects(), id, file, request.getBytesPerSecond())));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
       throw status.withDescription(BackupException.describe(e)).asRuntimeException();
@@ -74,15 +86,52 @@ public final class FileCopier {
     return reply.build();
   }
 
+  private interface Copy {
+    BackupFile of(BackupFile file) throws IOException;
+  }
+
+  /**
+   * A small file costs mostly round trips and syncs. Returns or throws once every copy has ended.
+   */
+  private List<BackupFile> copyEach(List<BackupFile> files, Copy copy) throws IOException {
+    var copied = new BackupFile[files.size()];
+    var next = new AtomicInteger();
+    var failure = new AtomicReference<@Nullable Exception>();
+    Runnable lane =
+        () -> {
+          try {
+            for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
+              copied[i] = copy.of(files.get(i));
+            }
+          } catch (IOException | RuntimeException e) {
+            failure.compareAndSet(null, e);
+          }
+        };
+    var lanes = new CompletableFuture<?>[Math.min(FILES_AT_ONCE, files.size())];
+    Arrays.setAll(
+        lanes,
+        _ ->
+            CompletableFuture.runAsync(
+                lane, work -> environment.startDedicated("copy-file", work)));
+    CompletableFuture.allOf(lanes).join();
+    return switch (failure.get()) {
+      case null -> List.of(copied);
+      case IOException e -> throw e;
+      case Exception e -> throw (RuntimeException) e;
+    };
+  }
+
   private BackupFile backUp(CheckedObjects objects, BackupId id, BackupFile file, long rate)
       throws IOException {
     FileReader reader = storage.openFile(new StoragePath(file.getPath()));
     BackupFile.Builder copied = file.toBuilder().setBytes(reader.length());
     String fingerprint = fingerprint(file.getPath(), reader);
-    if (file.getKey().endsWith(fingerprint) && objects.exists(file.getKey(), reader.length())) {
+    if (file.getKey().contains(fingerprint) && objects.exists(file.getKey(), reader.length())) {
       return copied.build();
     }
-    String key = id.fileKey(fingerprint);
+    String key =
+        id.fileKey(fingerprint)
+            + (version.allows(ClusterVersion.V7) ? ObjectChecksum.BY_PIECES : "");
     if (!objects.exists(key, reader.length())) {
       objects.write(key, sink -> readAll(reader, paced(sink, rate)));
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.backup.BackupRepository.Entry;
 import io.refloat.backup.BackupRepository.State;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.VersionRange;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
 import io.refloat.protocol.backup.BackupManifest;
@@ -35,7 +37,8 @@ public abstract class RepositoryContract {
 
   private final Environment environment = Environment.system();
   private final SharedStorage storage = new MemoryStorage(environment).connect(environment);
-  private final FileCopier copier = new FileCopier(storage, environment);
+  private final FileCopier copier =
+      new FileCopier(storage, new VersionGate(VersionRange.OF_THIS_BUILD), environment);
   private final Random random = new Random(1);
   private long bytesPerSecond = Long.MAX_VALUE;
   private int attempts;

@@ -3,7 +3,6 @@ package io.refloat.protocol.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -33,7 +32,7 @@ public final class TextLines {
   private final InputStream in;
   private final int maxLineBytes;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
-  private final byte[] buffer = new byte[1 << 16];
+  private byte[] buffer = new byte[1 << 16];
   private int position;
   private int limit;
   private long number;
@@ -85,8 +84,7 @@ public final class TextLines {
   /** The next line without its ending, or null. After one that is not text comes the next. */
   public @Nullable String next() throws IOException {
     number++;
-    byte[] bytes = nextBytes();
-    String text = decode(bytes);
+    String text = decode(nextBytes());
     int start = number == 1 && text.indexOf(BYTE_ORDER_MARK) == 0 ? 1 : 0;
     if (!terminated && text.length() == start) {
       return null;
@@ -111,35 +109,48 @@ public final class TextLines {
     return new BadLineException(number, why);
   }
 
-  private String decode(byte[] bytes) {
+  private String decode(ByteBuffer bytes) {
     try {
-      return decoder.decode(ByteBuffer.wrap(bytes)).toString();
+      return decoder.decode(bytes).toString();
     } catch (CharacterCodingException e) {
       throw bad(NOT_UTF_8);
     }
   }
 
   /** A reader of characters would decode ahead, and blame the wrong line. */
-  private byte[] nextBytes() throws IOException {
-    var line = new ByteArrayOutputStream();
-    terminated = false;
-    while (!terminated && (position < limit || refill())) {
-      int start = position;
-      while (position < limit && buffer[position] != '\n') {
-        position++;
-      }
-      line.write(buffer, start, position - start);
-      if (line.size() > maxLineBytes) {
+  private ByteBuffer nextBytes() throws IOException {
+    int length = 0;
+    do {
+      length = newlineFrom(position + length) - position;
+      if (length > maxLineBytes) {
         throw bad("it is longer than " + maxLineBytes + " bytes");
       }
-      terminated = position++ < limit;
-    }
-    return line.toByteArray();
+      terminated = position + length < limit;
+    } while (!terminated && refill());
+    var line = ByteBuffer.wrap(buffer, position, length);
+    position += terminated ? length + 1 : length;
+    return line;
   }
 
+  private int newlineFrom(int start) {
+    int at = start;
+    while (at < limit && buffer[at] != '\n') {
+      at++;
+    }
+    return at;
+  }
+
+  /** Keeps the unfinished line, in a larger buffer if it fills this one. */
   private boolean refill() throws IOException {
-    position = 0;
-    limit = in.read(buffer);
-    return limit > 0;
+    if (limit == buffer.length) {
+      byte[] next = position == 0 ? new byte[Math.min(2 * limit, maxLineBytes + 1)] : buffer;
+      System.arraycopy(buffer, position, next, 0, limit - position);
+      buffer = next;
+      limit -= position;
+      position = 0;
+    }
+    int read = in.read(buffer, limit, buffer.length - limit);
+    limit += Math.max(read, 0);
+    return read > 0;
   }
 }

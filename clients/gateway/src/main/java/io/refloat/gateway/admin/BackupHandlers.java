@@ -65,7 +65,7 @@ public final class BackupHandlers {
     BackupName name = nameIn(request.getParent(), request.getBackupId());
     Backup wanted = request.getBackup();
     String table = names.table(wanted.getSourceTable());
-    if (wanted.getBackupType() == Backup.BackupType.HOT ) {
+    if (wanted.getBackupType() == Backup.BackupType.HOT) {
       throw unimplemented("a hot backup");
     }
     long id = tables.run(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call);
@@ -85,7 +85,7 @@ public final class BackupHandlers {
 
   public ListBackupsResponse list(ListBackupsRequest request, GatewayCall call) {
     var _ = nameIn(request.getParent(), "-");
-    
+
     if (request.getPageSize() < 0) {
       throw invalid("page_size cannot be negative");
     }

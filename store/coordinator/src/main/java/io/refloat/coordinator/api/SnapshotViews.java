@@ -39,7 +39,7 @@ final class SnapshotViews {
         .setShards(snapshot.parts().size())
         .setStoredBytes(snapshot.totals().storedBytes())
         .setCreatedMicros(head.createdMicros())
-        .setExpiresMicros(head.isForUndo() ? expires : 0)
+        .setExpiresMicros(head.isForUndo() ? expires : head.expiresMicros())
         .build();
   }
 

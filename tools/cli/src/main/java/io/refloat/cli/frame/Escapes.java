@@ -47,7 +47,8 @@ public final class Escapes {
    * it.
    */
   public static ByteString argument(String text) {
-    return unescape(ByteString.copyFromUtf8(text).toString(ISO_8859_1));
+    ByteString bytes = ByteString.copyFromUtf8(text);
+    return text.indexOf('\\') < 0 ? bytes : unescape(bytes.toString(ISO_8859_1));
   }
 
   /** The key with which a line of a file begins. Joined files may have left their marks there. */
