@@ -3,6 +3,7 @@ package io.refloat.procedure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 
 /**
  * The state that procedures govern: how it starts, changes and is stored.
@@ -25,6 +26,11 @@ public interface Domain<S, C, E> {
    * the process steps down and reads its state afresh.
    */
   void apply(S state, C change, Waker waker);
+
+  /** Applies changes for which nobody waits. */
+  default void replay(S state, List<C> changes) {
+    changes.forEach(change -> apply(state, change, _ -> {}));
+  }
 
   Codec<C> changeCodec();
 

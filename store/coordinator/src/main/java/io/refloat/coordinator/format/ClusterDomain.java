@@ -1,8 +1,10 @@
 package io.refloat.coordinator.format;
 
+import com.google.common.collect.Lists;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.ShardPrefetch;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
@@ -11,9 +13,15 @@ import io.refloat.procedure.Procedure;
 import io.refloat.procedure.Waker;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 
 /** The cluster's state, as the procedure engine needs to know it. */
 public final class ClusterDomain implements Domain<ClusterState, ClusterChange, Effect> {
+  private static final int PREFETCHED_CHANGES = 128;
+
+  /** Only written, so that the compiler keeps the reads. */
+  int prefetched;
+
   private final ChangeCodec changes = new ChangeCodec();
   private final ProcedureCodec procedures;
   private final VersionRange supported;
@@ -37,6 +45,14 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
   public void apply(ClusterState state, ClusterChange change, Waker waker) {
     state.apply(change, waker);
     requireReadable(state);
+  }
+
+  @Override
+  public void replay(ClusterState state, List<ClusterChange> all) {
+    for (List<ClusterChange> some : Lists.partition(all, PREFETCHED_CHANGES)) {
+      prefetched = ShardPrefetch.of(some, state);
+      Domain.super.replay(state, some);
+    }
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   private static final Duration FENCED_READ_WAIT = Duration.ofMillis(100);
+  private static final int LONG_STRETCH_BYTES = 64 << 10;
 
   private final ProcedureStore<S, C, E> archive;
   private final IntConsumer onRecords;
@@ -149,15 +150,19 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     };
   }
 
+  /** A long stretch is decoded on a second thread, which takes a fifth of the work. */
   private Found apply(List<byte[]> entries) {
+    var stretch = new DecodedEntries(entries, position.index(), ledger);
+    if (entries.stream().mapToLong(it -> it.length).sum() < LONG_STRETCH_BYTES) {
+      stretch.decode();
+    } else {
+      archive.environment().start("decode-procedure-log", stretch::decode);
+    }
     Found found = Found.PROGRESS;
-    for (byte[] bytes : entries) {
-      ProcedureLogEntry entry = ProcedureLogEntry.decode(bytes);
-      if (entry.index() != position.index()) {
-        throw new IllegalStateException(
-            "it has index " + entry.index() + " where " + position.index() + " was due");
-      }
-      onRecords.accept(ledger.replay(entry.batch()));
+    for (int i = 0; i < entries.size(); i++) {
+      DecodedEntries.Decoded next = stretch.await(i);
+      ProcedureLogEntry entry = next.entry();
+      onRecords.accept(next.applyChanges().getAsInt());
       position =
           new ProcedureLogPosition(generation, nextEntry() + 1, entry.index() + 1, entry.writer());
       found = entry.asksForRelief() ? Found.PLEA : Found.PROGRESS;

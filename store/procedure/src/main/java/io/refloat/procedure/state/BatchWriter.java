@@ -1,8 +1,8 @@
 package io.refloat.procedure.state;
 
 import io.refloat.procedure.Codec;
-import io.refloat.procedure.Waker;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * Gathers whole records into a batch, which is stored all or not at all: the ledger's clock, the
@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
  */
 public final class BatchWriter<C> {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-  private static final Waker NOBODY_WAITS = _ -> {};
 
   private final Codec<C> changes;
   private final RecordEncoder out = new RecordEncoder().int64(0).int32(0);
@@ -70,7 +69,7 @@ public final class BatchWriter<C> {
     return batch;
   }
 
-  static <C> int replay(ByteBuffer batch, EngineState<?, C, ?> ledger) {
+  static <C> int replay(ByteBuffer batch, EngineState<?, C, ?> ledger, Consumer<C> onChange) {
     Codec<C> changes = ledger.domain().changeCodec();
     var in = new RecordDecoder(batch);
     ledger.advanceClock(in.int64());
@@ -78,7 +77,7 @@ public final class BatchWriter<C> {
     while (in.hasMore()) {
       int tag = in.int8();
       if (tag == TransitionFormat.CHANGE) {
-        ledger.change(changes.decode(in.slice()), NOBODY_WAITS);
+        onChange.accept(changes.decode(in.slice()));
       } else {
         ledger.apply(TransitionFormat.read(tag, in));
       }

@@ -16,6 +16,7 @@ import io.refloat.procedure.state.Transition.Started;
 import io.refloat.procedure.state.Transition.Submitted;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** The application's state, the live procedures and recent outcomes. For one thread at a time. */
 public final class EngineState<S, C, E> {
@@ -61,7 +63,21 @@ public final class EngineState<S, C, E> {
 
   /** Applies what a {@link BatchWriter} wrote, and returns the number of records in it. */
   public int replay(ByteBuffer batch) {
-    return BatchWriter.replay(batch, this);
+    return beginReplay(batch).getAsInt();
+  }
+
+  /**
+   * Decodes a batch and applies its transitions. The result applies its changes, and gives the
+   * number of records. The two halves share nothing, so each may have a thread that does it for one
+   * batch after another.
+   */
+  public IntSupplier beginReplay(ByteBuffer batch) {
+    var changes = new ArrayList<C>();
+    int records = BatchWriter.replay(batch, this, changes::add);
+    return () -> {
+      domain.replay(state, changes);
+      return records;
+    };
   }
 
   public void change(C change, Waker waker) {
