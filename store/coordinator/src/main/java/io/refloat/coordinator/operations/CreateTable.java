@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -21,6 +22,9 @@ public record CreateTable(
     implements Operation {
   /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
   private static final long MAX_SHARDS_PER_SERVER = 10_000;
+
+  /** Adding and placing so many shards takes the core some 50 ms, for which a recovery waits. */
+  private static final int SLICE = 4_096;
 
   public CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys) {
     this(table, families, splitKeys, Granularity.MICROS);
@@ -39,14 +43,31 @@ public record CreateTable(
   private Next add(Step<ClusterState, ClusterChange, Effect> step) {
     return tooLarge(step.state())
         .map(why -> step.fail(why.message()))
-        .orElseGet(
-            () ->
-                step.change(new ClusterChange.TableAdded(table, families, splitKeys, granularity))
-                    .done());
+        .orElseGet(() -> addFirstShards(step).done());
   }
 
+  private Step<ClusterState, ClusterChange, Effect> addFirstShards(
+      Step<ClusterState, ClusterChange, Effect> step) {
+    if (splitKeys.size() <= SLICE || !step.state().version().active().isAfter(ClusterVersion.V6)) {
+      return step.change(new ClusterChange.TableAdded(table, families, splitKeys, granularity));
+    }
+    return step.change(new ClusterChange.TableAdded(table, families, List.of(), granularity))
+        .change(sliceFrom(0));
+  }
+
+  /** Adds each further slice once the one before serves. */
   private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
-    return step.until(tableIn(step.state()).offlineShards() == 0, table);
+    TableState added = tableIn(step.state());
+    int keysUsed = added.shards().size() - 1;
+    return keysUsed < splitKeys.size() && added.offlineShards() == 1
+        ? step.change(sliceFrom(keysUsed)).waitFor(table)
+        : step.until(added.offlineShards() == 0, table);
+  }
+
+  private ClusterChange sliceFrom(int first) {
+    int end = Math.min(first + SLICE, splitKeys.size());
+    return new ClusterChange.TableExtended(
+        table, splitKeys.subList(first, end), end == splitKeys.size());
   }
 
   private Next publish(Step<ClusterState, ClusterChange, Effect> step) {

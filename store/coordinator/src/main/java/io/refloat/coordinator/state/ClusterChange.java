@@ -93,6 +93,12 @@ public sealed interface ClusterChange {
       String name, List<FamilyDescriptor> families, List<RowKey> splitKeys, Granularity granularity)
       implements OfTable {}
 
+  /**
+   * Cuts the last shard of a table that is being created at further keys. The new last one stays
+   * closed until {@code isLast}. From cluster version 7.
+   */
+  record TableExtended(String name, List<RowKey> splitKeys, boolean isLast) implements OfTable {}
+
   record TablePublished(TableId table) implements OfTable {}
 
   record TableAltered(TableId table, List<FamilyDescriptor> set, List<String> dropped)

@@ -15,6 +15,7 @@ record TableChanges(ClusterState state) {
     TableState changed =
         switch (change) {
           case TableAdded added -> add(added);
+          case ClusterChange.TableExtended extended -> extend(extended);
           case TablePublished(var id) -> publish(state.table(id));
           case TableAltered altered -> alter(state.table(altered.table()), altered);
           case SchemaSpread(var id, var micros) ->
@@ -36,19 +37,34 @@ record TableChanges(ClusterState state) {
         new TableState(
             new TableState.Head(schema, schema.version(), TableState.Stage.CREATING, 0, shards));
     state.add(table);
-    RowKey start = RowKey.UNBOUNDED;
-    for (RowKey end : added.splitKeys()) {
-      addShard(table, new RowKeyRange(start, end));
-      start = end;
-    }
-    addShard(table, new RowKeyRange(start, RowKey.UNBOUNDED));
+    addShards(table, RowKey.UNBOUNDED, added.splitKeys(), new TargetState.Open());
     return table;
   }
 
-  private void addShard(TableState table, RowKeyRange range) {
-    state.add(
-        ShardState.closed(
-            state.nextShardId(), table.id(), range, ShardContents.EMPTY, new TargetState.Open()));
+  private TableState extend(ClusterChange.TableExtended extended) {
+    TableState table = state.tableNamed(extended.name()).orElseThrow();
+    ShardState last = state.shard(table.shardHolding(extended.splitKeys().getFirst()));
+    if (!last.range().end().isUnbounded() || !last.assignment().equals(Assignment.NEW)) {
+      throw new IllegalStateException("only a last shard that has never been opened can be cut");
+    }
+    state.remove(last);
+    TargetState goal = extended.isLast() ? new TargetState.Open() : new TargetState.Closed();
+    addShards(table, last.range().start(), extended.splitKeys(), goal);
+    table.countAsFirstShards();
+    return table;
+  }
+
+  private void addShards(TableState table, RowKey from, List<RowKey> keys, TargetState ofLast) {
+    RowKey start = from;
+    for (RowKey end : keys) {
+      addShard(table, new RowKeyRange(start, end), new TargetState.Open());
+      start = end;
+    }
+    addShard(table, new RowKeyRange(start, RowKey.UNBOUNDED), ofLast);
+  }
+
+  private void addShard(TableState table, RowKeyRange range, TargetState goal) {
+    state.add(ShardState.closed(state.nextShardId(), table.id(), range, ShardContents.EMPTY, goal));
   }
 
   private static TableState publish(TableState table) {

@@ -37,7 +37,7 @@ public final class TableState {
   private final Map<IncarnationId, Integer> shardsByServer = new HashMap<>();
   private final Map<IncarnationId, Integer> openByServer = new HashMap<>();
   private final FileTotals files = new FileTotals();
-  private final int firstShards;
+  private int firstShards;
   private TableDescriptor schema;
   private long spreadVersion;
   private Stage stage;
@@ -147,6 +147,10 @@ public final class TableState {
 
   Head head() {
     return new Head(schema, spreadVersion, stage, mapVersion, firstShards);
+  }
+
+  void countAsFirstShards() {
+    firstShards = shards().size();
   }
 
   void spread() {
