@@ -27,9 +27,25 @@ public final class MapPages {
     return packed.toByteString();
   }
 
+  /** For a caller that accepts it. {@link #unpack} gives the same page back. */
+  public static ByteString packInColumns(MapPage page) {
+    return pack(
+        MapPage.newBuilder()
+            .setById(page.getById())
+            .addAllServers(page.getServersList())
+            .setColumns(MapColumns.encode(page.getShardsList(), !page.getById()))
+            .build());
+  }
+
   public static MapPage unpack(ByteString packed) {
     try (var in = new InflaterInputStream(packed.newInput())) {
-      return MapPage.parseFrom(in.readAllBytes());
+      MapPage page = MapPage.parseFrom(in.readAllBytes());
+      return page.hasColumns()
+          ? page.toBuilder()
+              .clearColumns()
+              .addAllShards(MapColumns.decode(page.getColumns()))
+              .build()
+          : page;
     } catch (IOException e) {
       throw new UncheckedIOException("a page of the shard map is damaged", e);
     }

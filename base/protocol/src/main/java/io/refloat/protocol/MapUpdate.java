@@ -17,8 +17,14 @@ import java.util.function.Function;
  * @param schema empty if there was no news
  * @param whole otherwise each shard in the pages replaces those that it overlaps
  * @param pages for {@link MapPages#unpack}, to be applied in order
+ * @param hintedEpoch not 0 if the pages are only a hint of heirs, which no version shows yet
  */
-public record MapUpdate(TableSchema schema, long version, boolean whole, List<ByteString> pages) {
+public record MapUpdate(
+    TableSchema schema, long version, boolean whole, List<ByteString> pages, long hintedEpoch) {
+  public MapUpdate(TableSchema schema, long version, boolean whole, List<ByteString> pages) {
+    this(schema, version, whole, pages, 0);
+  }
+
   /** Asks with {@code call}, again for each further page. */
   public static CompletableFuture<MapUpdate> fetch(
       WatchMapRequest request, Function<WatchMapRequest, CompletableFuture<WatchMapReply>> call) {
@@ -40,7 +46,11 @@ public record MapUpdate(TableSchema schema, long version, boolean whole, List<By
                   ? fetch(request.toBuilder().setFrom(reply.getRest()).build(), call, pages)
                   : completedFuture(
                       new MapUpdate(
-                          reply.getSchema(), reply.getVersion(), reply.getWhole(), pages));
+                          reply.getSchema(),
+                          reply.getVersion(),
+                          reply.getWhole(),
+                          pages,
+                          reply.getHintedEpoch()));
             });
   }
 }

@@ -28,14 +28,14 @@ class MapTest {
   private static final int LONG_KEY_BYTES = 4_000;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void followersKeepATrueMapThroughOperationsDeathsTakeoversAndTheirOwnPauses(long seed) {
     SimulatedCluster.run(
         seed,
         2,
         6,
         cluster -> {
-          List<SimulatedFollower> followers = follow(cluster, "t", 8);
+          List<SimulatedFollower> followers = follow(cluster, "t", 8, /* columns= */ seed > 6);
           cluster.simulation.links().set(new Weather(0.01, 0.02, 0.1, Duration.ofMillis(100)));
           RandomGenerator random = cluster.simulation.random();
           for (int round = 0; round < 12; round++) {
@@ -203,8 +203,13 @@ class MapTest {
   }
 
   private static List<SimulatedFollower> follow(SimulatedCluster cluster, String table, int count) {
+    return follow(cluster, table, count, false);
+  }
+
+  private static List<SimulatedFollower> follow(
+      SimulatedCluster cluster, String table, int count, boolean columns) {
     return IntStream.range(0, count)
-        .mapToObj(i -> new SimulatedFollower(cluster, "follower" + i, table))
+        .mapToObj(i -> new SimulatedFollower(cluster, "follower" + i, table, columns))
         .toList();
   }
 

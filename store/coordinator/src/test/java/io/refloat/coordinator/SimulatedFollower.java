@@ -1,5 +1,7 @@
 package io.refloat.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.protocol.ActiveCoordinator;
@@ -8,10 +10,13 @@ import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.table.KeyRange;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -20,19 +25,21 @@ final class SimulatedFollower {
   final SimulatedNode node;
   final List<ByteString> pages = new ArrayList<>();
   final List<String> wrongs = new ArrayList<>();
+  final List<ShardLocation> hints = new ArrayList<>();
   int calls;
   int wholeMaps;
   int notFound;
 
   private final ActiveCoordinator coordinator;
+  private final Map<Long, KeyRange> ranges = new HashMap<>();
   private final WatchMapRequest.Builder known = WatchMapRequest.newBuilder().setWaitMillis(3_000);
   private final NavigableMap<ByteString, ShardLocation> byStart =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
-  SimulatedFollower(SimulatedCluster cluster, String host, String table) {
+  SimulatedFollower(SimulatedCluster cluster, String host, String table, boolean acceptsColumns) {
     node = cluster.simulation.node(host);
     coordinator = new ActiveCoordinator(cluster.addresses, node.network(), node);
-    known.setTable(table);
+    known.setTable(table).setAcceptsColumns(acceptsColumns);
     node.after(Duration.ZERO, this::ask);
   }
 
@@ -60,6 +67,11 @@ final class SimulatedFollower {
   }
 
   private void take(MapUpdate news) {
+    if (news.hintedEpoch() != 0) {
+      known.setHintedEpoch(news.hintedEpoch());
+      hints.addAll(SimulatedCluster.shardsIn(news));
+      return;
+    }
     boolean sameTable = !news.whole() || news.schema().getId() == known.getKnownTableId();
     if (sameTable && news.version() < known.getKnownVersion()) {
       wrongs.add("version " + news.version() + " came after " + known.getKnownVersion());
@@ -81,7 +93,12 @@ final class SimulatedFollower {
     }
   }
 
-  private void put(ShardLocation shard) {
+  private void put(ShardLocation told) {
+    ranges.putIfAbsent(told.getShardId(), told.getRange());
+    ShardLocation shard =
+        told.hasRange()
+            ? told
+            : told.toBuilder().setRange(requireNonNull(ranges.get(told.getShardId()))).build();
     ByteString start = shard.getRange().getStart();
     ByteString end = shard.getRange().getEnd();
     var overlapped = end.isEmpty() ? byStart.tailMap(start) : byStart.subMap(start, end);

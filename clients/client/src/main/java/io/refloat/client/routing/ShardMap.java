@@ -9,14 +9,12 @@ import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +30,12 @@ final class ShardMap {
 
   private final Map<SendQueue.Key, PeakThroughput> loads = new HashMap<>();
 
-  private volatile NavigableMap<byte[], ShardRoute> byStart = noRoutes();
+  private volatile RouteIndex routes = new RouteIndex();
 
   // Used by one update at a time, and between updates to ask for the next.
   private long tableId;
   private long version;
+  private long hintedEpoch;
 
   /** A part of an update, after which every row has a route again. */
   interface Step {
@@ -54,8 +53,7 @@ final class ShardMap {
   }
 
   @Nullable ShardRoute routeFor(byte[] row) {
-    Map.Entry<byte[], ShardRoute> entry = byStart.floorEntry(row);
-    return entry == null ? null : entry.getValue();
+    return routes.atOrBelow(row);
   }
 
   /** The same without the router's lock. The result holds the row, but may have been replaced. */
@@ -68,7 +66,9 @@ final class ShardMap {
     return WatchMapRequest.newBuilder()
         .setTable(table)
         .setKnownTableId(tableId)
-        .setKnownVersion(version);
+        .setKnownVersion(version)
+        .setAcceptsColumns(true)
+        .setHintedEpoch(hintedEpoch);
   }
 
   /**
@@ -77,71 +77,112 @@ final class ShardMap {
    */
   void update(MapUpdate news, Consumer<Step> inTurn) {
     version = 0; // if this throws half way, only a whole map will mend the copy
-    if (news.whole() || byStart.isEmpty()) {
+    boolean isComplete = true;
+    if (news.whole() || routes.isEmpty()) {
       tableId = news.schema().getId();
-      NavigableMap<byte[], ShardRoute> whole = noRoutes();
-      news.pages().forEach(page -> put(routesIn(page), whole));
+      hintedEpoch = 0;
+      var whole = new RouteIndex();
+      for (ByteString packed : news.pages()) {
+        MapPage page = MapPages.unpack(packed);
+        if (page.getById()) {
+          return;
+        }
+        whole.put(routesIn(page));
+      }
       inTurn.accept(() -> replaceAll(whole));
     } else {
-      updateInSlices(news.pages(), inTurn);
+      isComplete = updateInSlices(news, inTurn) || news.hintedEpoch() != 0;
     }
-    version = news.version();
+    hintedEpoch = Math.max(hintedEpoch, news.hintedEpoch());
+    version = isComplete ? news.version() : 0;
   }
 
   /** Drops the whole copy, and returns every request. */
   List<Request> forget() {
-    return replaceAll(noRoutes());
+    return replaceAll(new RouteIndex());
   }
 
-  /** Neighbours stay in one slice, since it may take both to cover a shard that they replace. */
-  private void updateInSlices(List<ByteString> pages, Consumer<Step> inTurn) {
+  /**
+   * Neighbours stay in one slice, since it may take both to cover a shard that they replace.
+   *
+   * @return false if it named a shard by an id that is not known here
+   */
+  private boolean updateInSlices(MapUpdate news, Consumer<Step> inTurn) {
     var slice = new ArrayList<ShardRoute>();
-    for (ByteString page : pages) {
+    boolean knewAll = true;
+    for (ByteString packed : news.pages()) {
+      MapPage page = MapPages.unpack(packed);
+      if (page.getById()) {
+        put(slice, inTurn);
+        knewAll &= move(page, news.hintedEpoch() != 0, inTurn);
+        continue;
+      }
       for (ShardRoute route : routesIn(page)) {
         if (slice.size() >= ROUTES_PER_TURN && !route.follows(slice.get(slice.size() - 1))) {
-          inTurn.accept(() -> put(slice, byStart));
-          slice.clear();
+          put(slice, inTurn);
         }
         slice.add(route);
       }
     }
-    inTurn.accept(() -> put(slice, byStart));
+    put(slice, inTurn);
+    return knewAll;
   }
 
-  private List<ShardRoute> routesIn(ByteString packed) {
-    MapPage page = MapPages.unpack(packed);
+  private void put(List<ShardRoute> slice, Consumer<Step> inTurn) {
+    if (!slice.isEmpty()) {
+      inTurn.accept(() -> routes.put(slice));
+      slice.clear();
+    }
+  }
+
+  /** False if one of them is unknown. */
+  private boolean move(MapPage page, boolean isHint, Consumer<Step> inTurn) {
+    Map<Long, Address> servers = serversIn(page);
+    var knewAll = new AtomicBoolean(true);
+    for (int from = 0; from < page.getShardsCount(); from += ROUTES_PER_TURN) {
+      List<ShardLocation> slice =
+          page.getShardsList()
+              .subList(from, Math.min(from + ROUTES_PER_TURN, page.getShardsCount()));
+      inTurn.accept(
+          () -> {
+            var displaced = new ArrayList<Request>();
+            for (ShardLocation shard : slice) {
+              RouteIndex.Slot slot = routes.slotOf(shard.getShardId());
+              if (slot == null) {
+                knewAll.set(false);
+              } else if (!isHint || shard.getEpoch() > slot.route().epoch) {
+                slot.update(
+                    slot.route().movedTo(shard, servers.get(shard.getIncarnation())), displaced);
+              }
+            }
+            return displaced;
+          });
+    }
+    return knewAll.get();
+  }
+
+  private List<ShardRoute> routesIn(MapPage page) {
+    Map<Long, Address> servers = serversIn(page);
+    var found = new ArrayList<ShardRoute>(page.getShardsCount());
+    for (ShardLocation shard : page.getShardsList()) {
+      found.add(new ShardRoute(tableId, shard, servers.get(shard.getIncarnation())));
+    }
+    return found;
+  }
+
+  private static Map<Long, Address> serversIn(MapPage page) {
     var servers = new HashMap<Long, Address>();
     for (ServerLocation server : page.getServersList()) {
       servers.put(server.getIncarnation(), Address.parse(server.getAddress()));
     }
-    var routes = new ArrayList<ShardRoute>(page.getShardsCount());
-    for (ShardLocation shard : page.getShardsList()) {
-      routes.add(new ShardRoute(tableId, shard, servers.get(shard.getIncarnation())));
-    }
-    return routes;
+    return servers;
   }
 
-  private List<Request> replaceAll(NavigableMap<byte[], ShardRoute> routes) {
+  private List<Request> replaceAll(RouteIndex next) {
     var displaced = new ArrayList<>(waiting);
     waiting.clear();
-    byStart.values().forEach(route -> displaced.addAll(route.replace()));
-    byStart = routes;
+    routes.abandon(displaced);
+    routes = next;
     return displaced;
-  }
-
-  private static List<Request> put(List<ShardRoute> routes, NavigableMap<byte[], ShardRoute> into) {
-    var displaced = new ArrayList<Request>();
-    for (ShardRoute route : routes) {
-      Map<byte[], ShardRoute> overlapped =
-          route.end.length == 0 ? into.tailMap(route.start) : into.subMap(route.start, route.end);
-      overlapped.values().forEach(old -> displaced.addAll(old.replace()));
-      overlapped.clear();
-      into.put(route.start, route);
-    }
-    return displaced;
-  }
-
-  private static NavigableMap<byte[], ShardRoute> noRoutes() {
-    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   }
 }

@@ -42,6 +42,21 @@ final class ShardRoute {
     this.server = server;
   }
 
+  private ShardRoute(ShardRoute earlier, ShardLocation location, @Nullable Address server) {
+    this.tableId = earlier.tableId;
+    this.shardId = earlier.shardId;
+    this.epoch = location.getEpoch();
+    this.start = earlier.start;
+    this.end = earlier.end;
+    this.state = location.getState();
+    this.server = server;
+  }
+
+  /** The same shard at a location that has no range. */
+  ShardRoute movedTo(ShardLocation location, @Nullable Address next) {
+    return new ShardRoute(this, location, next);
+  }
+
   /** May be called without the router's lock. */
   boolean endsAfter(byte[] row) {
     return end.length == 0 || Arrays.compareUnsigned(row, end) < 0;

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.MapPage;
+import io.refloat.protocol.admin.ShardLocation.State;
 import io.refloat.protocol.table.TableSchema;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +42,47 @@ class ShardMapTest {
 
     assertThat(steps).hasValueGreaterThan(10);
     assertThat(map.foresee("11990".getBytes(UTF_8))).extracting(it -> it.shardId).isEqualTo(11991L);
+  }
+
+  @Test
+  void aHintOfAnHeirOutlastsOlderNewsAndUndoesNoNewer() {
+    var map = new ShardMap("t");
+    var whole = MapPage.newBuilder();
+    add(whole, 0, KEYS);
+    map.update(newsOf(whole, true), ShardMap.Step::take);
+
+    map.update(byId(1, 7, State.OPENING, 7), ShardMap.Step::take);
+    map.update(byId(1, 0, State.RECOVERING, 0), ShardMap.Step::take);
+    map.update(newsOf(whole, false), ShardMap.Step::take);
+    assertThat(map.routeFor(new byte[1])).extracting(it -> it.epoch).isEqualTo(7L);
+
+    map.update(byId(1, 7, State.RECOVERING, 0), ShardMap.Step::take);
+    map.update(byId(1, 7, State.OPENING, 7), ShardMap.Step::take);
+    assertThat(map.routeFor(new byte[1])).extracting(it -> it.state).isEqualTo(State.RECOVERING);
+  }
+
+  @Test
+  void newsOfAnUnknownShardCallsForTheWholeMapButAHintDoesNot() {
+    var map = new ShardMap("t");
+    var whole = MapPage.newBuilder();
+    add(whole, 0, KEYS);
+    map.update(newsOf(whole, true), ShardMap.Step::take);
+
+    map.update(byId(99, 7, State.OPENING, 7), ShardMap.Step::take);
+    assertThat(map.whatIsKnown().getKnownVersion()).isPositive();
+    map.update(byId(99, 7, State.OPEN, 0), ShardMap.Step::take);
+    assertThat(map.whatIsKnown().getKnownVersion()).isZero();
+  }
+
+  private static MapUpdate byId(long shard, long epoch, State state, long hintedEpoch) {
+    var page = MapPage.newBuilder().setById(true);
+    page.addShardsBuilder().setShardId(shard).setEpoch(epoch).setState(state);
+    return new MapUpdate(
+        TableSchema.getDefaultInstance(),
+        2,
+        false,
+        List.of(MapPages.packInColumns(page.build())),
+        hintedEpoch);
   }
 
   private static void add(MapPage.Builder page, int start, int end) {

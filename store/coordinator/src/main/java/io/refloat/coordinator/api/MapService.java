@@ -2,6 +2,7 @@ package io.refloat.coordinator.api;
 
 import com.google.common.primitives.Ints;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.shardmap.Reassignment;
 import io.refloat.coordinator.shardmap.ShardMapPublisher;
 import io.refloat.coordinator.shardmap.WatchSessions;
 import io.refloat.coordinator.state.ClusterChange;
@@ -12,6 +13,7 @@ import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsReply;
 import io.refloat.protocol.admin.WatchMapsRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -43,6 +45,11 @@ public final class MapService {
             },
             environment,
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH));
+  }
+
+  /** See {@link ShardMapPublisher#reassigned}. Never blocks. */
+  public void reassigned(List<Reassignment> durable) {
+    publisher.reassigned(durable);
   }
 
   public CompletableFuture<WatchMapsReply> watchMany(WatchMapsRequest request) {

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Keeps long news while clients read it, a page to a call. A client whose news has been dropped
- * begins again with newer. For any thread.
+ * Keeps long news while clients read it, a few pages to a call. A client whose news has been
+ * dropped begins again with newer. For any thread.
  */
 final class DeltaPageCache {
   private static final long MOST_BYTES = 256 << 20;
@@ -29,37 +29,47 @@ final class DeltaPageCache {
   }
 
   /** The first reply of {@code news}, with a bookmark if there is more. */
-  WatchMapReply begin(ShardMapDelta news) {
-    return news.isLong()
-        ? pageOf(shelve(news), 0).build()
-        : news.heading().addAllPages(news.pages()).build();
+  WatchMapReply begin(ShardMapDelta news, boolean columns) {
+    WatchMapReply.Builder reply = news.replyFrom(0, columns);
+    if (reply.hasRest()) {
+      reply.getRestBuilder().setTicket(keep(news).ticket());
+    }
+    return reply.build();
   }
 
-  synchronized Optional<WatchMapReply> resume(Bookmark from) {
+  Optional<WatchMapReply> resume(Bookmark from, boolean columns) {
+    return newsAt(from)
+        .map(
+            news -> {
+              WatchMapReply.Builder reply = news.replyFrom(from.getPage(), columns);
+              if (reply.hasRest()) {
+                reply.getRestBuilder().setTicket(from.getTicket()).setDownload(from.getDownload());
+              }
+              return reply.setContinues(true).build();
+            });
+  }
+
+  /** A whole map of that table, of whatever version, that has been read lately. */
+  synchronized Optional<ShardMapDelta> whole(long table) {
+    return find(it -> it.isWhole() && it.schema().getId() == table).map(Kept::news);
+  }
+
+  private synchronized Optional<ShardMapDelta> newsAt(Bookmark from) {
     return Optional.ofNullable(kept.get(from.getTicket()))
         .filter(it -> from.getPage() > 0 && from.getPage() < it.news().pages().size())
-        .map(it -> pageOf(read(it.ticket(), it.news()), from.getPage()).setContinues(true).build());
+        .map(it -> read(it.ticket(), it.news()).news());
   }
 
-  /** A table's whole map at that version, if it need not be made again. */
-  synchronized Optional<ShardMapDelta> whole(long table, long version) {
-    return find(it -> it.isWhole() && it.schema().getId() == table && it.version() == version)
-        .map(Kept::news);
-  }
-
-  private synchronized Kept shelve(ShardMapDelta news) {
+  private synchronized Kept keep(ShardMapDelta news) {
+    // The same versions can be cut into other pages.
     Optional<Kept> present =
-        find(
-            it ->
-                it.since() == news.since()
-                    && it.version() == news.version()
-                    && it.schema().getId() == news.schema().getId());
+        find(it -> it.version() == news.version() && it.pages().equals(news.pages()));
     if (present.isPresent()) {
       return read(present.get().ticket(), present.get().news());
     }
-    bytes += news.bytes();
+    bytes += news.weight();
     while (!kept.isEmpty() && (bytes > MOST_BYTES || isUnread(kept.firstEntry().getValue()))) {
-      bytes -= kept.pollFirstEntry().getValue().news().bytes();
+      bytes -= kept.pollFirstEntry().getValue().news().weight();
     }
     return read(environment.random().nextLong(), news);
   }
@@ -76,13 +86,5 @@ final class DeltaPageCache {
 
   private boolean isUnread(Kept news) {
     return environment.since(news.readNanos()).compareTo(KEPT_UNREAD) > 0;
-  }
-
-  private static WatchMapReply.Builder pageOf(Kept kept, int page) {
-    WatchMapReply.Builder reply = kept.news().heading().addPages(kept.news().pages().get(page));
-    if (page + 1 < kept.news().pages().size()) {
-      reply.getRestBuilder().setTicket(kept.ticket()).setPage(page + 1);
-    }
-    return reply;
   }
 }

@@ -1,15 +1,13 @@
 package io.refloat.coordinator.shardmap;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
 /** The latest rounds of one table's news, each beginning where the one before ended. */
 final class RecentDeltas {
   private static final int MOST_ROUNDS = 512;
-  private static final long MOST_BYTES = 4 << 20;
-  private static final long MOST_JOINED_BYTES = 128 << 10;
+  private static final long MOST_BYTES = 12 << 20;
 
   private final Deque<ShardMapDelta> rounds = new ArrayDeque<>();
   private long bytes;
@@ -20,9 +18,9 @@ final class RecentDeltas {
 
   void add(ShardMapDelta round) {
     rounds.addLast(round);
-    bytes += round.bytes();
+    bytes += round.weight();
     while (rounds.size() > MOST_ROUNDS || (bytes > MOST_BYTES && rounds.size() > 1)) {
-      bytes -= rounds.removeFirst().bytes();
+      bytes -= rounds.removeFirst().weight();
     }
   }
 
@@ -30,31 +28,21 @@ final class RecentDeltas {
     return rounds.getFirst().since();
   }
 
-  long newestVersion() {
-    return rounds.getLast().version();
+  ShardMapDelta newest() {
+    return rounds.getLast();
   }
 
-  /**
-   * What to tell next to a follower at {@code known}, which is from the oldest version to just
-   * short of the newest: one long round, or as many short ones as make a reply.
-   */
-  List<ShardMapDelta> after(long known) {
-    var missed = new ArrayDeque<ShardMapDelta>();
+  /** All that is new to a follower at {@code known}, which is no lower than the oldest version. */
+  ShardMapDelta after(long known) {
+    var missed = new ArrayDeque<PackedPage>();
     for (ShardMapDelta round : rounds.reversed()) {
       if (round.version() <= known) {
         break;
       }
-      missed.addFirst(round);
+      round.pages().reversed().forEach(missed::addFirst);
     }
-    var joined = new ArrayList<>(List.of(missed.removeFirst()));
-    long room = joined.getFirst().isLong() ? -1 : MOST_JOINED_BYTES - joined.getFirst().bytes();
-    for (ShardMapDelta round : missed) {
-      room -= round.bytes();
-      if (room < 0 || round.isLong()) {
-        break;
-      }
-      joined.add(round);
-    }
-    return joined;
+    ShardMapDelta last = newest();
+    return new ShardMapDelta(
+        last.schema(), known, last.version(), last.counters(), List.copyOf(missed));
   }
 }

@@ -1,29 +1,34 @@
 package io.refloat.coordinator.shardmap;
 
-import com.google.protobuf.ByteString;
+import io.refloat.coordinator.state.IdCounters;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.table.TableSchema;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Every shard that changed after {@code since}, as it stood at {@code version}, ready to be sent.
  * It also serves a follower at any version in between, who is told some things again.
  *
  * @param since 0 for the whole map
+ * @param counters the cluster's, at that version
  */
-record ShardMapDelta(TableSchema schema, long since, long version, List<ByteString> pages) {
+record ShardMapDelta(
+    TableSchema schema, long since, long version, IdCounters counters, List<PackedPage> pages) {
+  /** A reply ends with the page that passes this. A client has one at a time on its way. */
+  private static final int REPLY_BYTES = 128 << 10;
+
   boolean isWhole() {
     return since == 0;
   }
 
-  /** Whether it takes more than one reply. */
-  boolean isLong() {
-    return pages.size() > 1;
+  long weight() {
+    return pages.stream().mapToLong(page -> page.weight).sum();
   }
 
-  long bytes() {
-    return pages.stream().mapToLong(ByteString::size).sum();
+  Stream<MapEntry> entries() {
+    return pages.stream().flatMap(page -> page.entries.stream());
   }
 
   boolean serves(WatchMapRequest follower) {
@@ -32,8 +37,19 @@ record ShardMapDelta(TableSchema schema, long since, long version, List<ByteStri
         || (follower.getKnownTableId() == schema.getId() && since <= known && known <= version);
   }
 
-  /** A reply that lacks only its pages. */
-  WatchMapReply.Builder heading() {
-    return WatchMapReply.newBuilder().setSchema(schema).setVersion(version).setWhole(isWhole());
+  /** As many pages as make one reply. If some are left, its bookmark lacks only a ticket. */
+  WatchMapReply.Builder replyFrom(int firstPage, boolean columns) {
+    var reply =
+        WatchMapReply.newBuilder().setSchema(schema).setVersion(version).setWhole(isWhole());
+    int next = firstPage;
+    for (int bytes = 0; next < pages.size() && bytes < REPLY_BYTES; next++) {
+      var page = pages.get(next).bytes(columns);
+      reply.addPages(page);
+      bytes += page.size();
+    }
+    if (next < pages.size()) {
+      reply.getRestBuilder().setPage(next);
+    }
+    return reply;
   }
 }

@@ -1,7 +1,7 @@
 package io.refloat.coordinator.shardmap;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
@@ -11,6 +11,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,14 +29,18 @@ final class ShardMapFeed {
   private static final Duration LONGEST_WAIT_FOR_HEIRS = Timeouts.DEFAULT.late().dividedBy(2);
   private static final int MOST_WAITING = 100_000;
 
+  /** A reply is encoded by the thread that completes it, in some tens of microseconds. */
+  private static final int REPLIES_PER_THREAD = 64;
+
   private final String name;
   private final long tableId;
   private final Environment environment;
-  private final DeltaPageCache shelf;
+  private final DeltaPageCache cache;
   private final PublishInterval pace;
 
   // Guarded by this.
   private final RecentDeltas recent;
+  private final HeirHints hints = new HeirHints();
   private final Set<Follower> waiting = new LinkedHashSet<>();
   private long reachedVersion;
   private long askedNanos;
@@ -46,14 +51,15 @@ final class ShardMapFeed {
 
   private record Look(boolean awaitsHeirs, Optional<ChangedShards> changes) {}
 
-  private record Follower(long known, CompletableFuture<Optional<WatchMapReply>> reply) {}
+  private record Follower(
+      WatchMapRequest request, CompletableFuture<Optional<WatchMapReply>> reply) {}
 
   ShardMapFeed(
-      ShardMapDelta first, Environment environment, DeltaPageCache shelf, PublishInterval pace) {
+      ShardMapDelta first, Environment environment, DeltaPageCache cache, PublishInterval pace) {
     this.name = first.schema().getName();
     this.tableId = first.schema().getId();
     this.environment = environment;
-    this.shelf = shelf;
+    this.cache = cache;
     this.pace = pace;
     this.recent = new RecentDeltas(first);
     this.askedNanos = environment.nanos();
@@ -68,27 +74,25 @@ final class ShardMapFeed {
     reachedVersion = Math.max(reachedVersion, version);
   }
 
-  /** The reply to a follower at {@code known}, or empty if it must be served some other way. */
-  CompletableFuture<Optional<WatchMapReply>> next(long known, CompletableFuture<?> until) {
-    var follower = new Follower(known, new CompletableFuture<>());
-    synchronized (this) {
-      askedNanos = environment.nanos();
-      long newest = recent.newestVersion();
-      if (ended || known < recent.oldestVersion() || known > Math.max(newest, reachedVersion)) {
-        return completedFuture(Optional.empty());
-      }
-      if (known < newest) {
-        return completedFuture(Optional.of(tell(recent.after(known))));
-      }
-      if (waiting.size() >= MOST_WAITING) {
-        throw Status.RESOURCE_EXHAUSTED
-            .withDescription(MOST_WAITING + " clients follow '" + name + "' already")
-            .asRuntimeException();
-      }
-      waiting.add(follower);
+  /** The reply to a follower, or empty if it must be served some other way. */
+  CompletableFuture<Optional<WatchMapReply>> next(
+      WatchMapRequest request, CompletableFuture<?> until) {
+    requireRoom();
+    var follower = new Follower(request, new CompletableFuture<>());
+    answerOrHold(follower);
+    if (!follower.reply().isDone()) {
+      until.thenRun(() -> tellNothing(follower));
     }
-    until.thenRun(() -> tellNothing(follower));
     return follower.reply();
+  }
+
+  /** Tells followers of heirs at once, and ahead of the state. Their epochs rise. */
+  void hint(List<MapEntry> heirs) {
+    ByteString page = PackedPage.hint(heirs);
+    synchronized (this) {
+      hints.add(heirs.getLast().epoch(), page);
+    }
+    wakeFollowers();
   }
 
   /** Blocks until the feed has ended. Those who wait then are sent away with an empty result. */
@@ -99,7 +103,7 @@ final class ShardMapFeed {
         if (changes.isEmpty()) {
           return;
         }
-        publish(changes.get().pack());
+        publish(changes.get().pack(newest().counters().shard()));
         environment.sleep(pace.rest());
       }
     } catch (ExecutionException _) {
@@ -118,7 +122,7 @@ final class ShardMapFeed {
    */
   private Optional<ChangedShards> awaitChanges(Engine<ClusterState, ClusterChange, Effect> engine)
       throws InterruptedException, ExecutionException {
-    long since = newestVersion();
+    long since = newest().version();
     boolean mayWait = !isLeftWithOrphans;
     Look look =
         engine
@@ -148,7 +152,7 @@ final class ShardMapFeed {
         awaitsHeirs,
         tableIn(state)
             .filter(_ -> !(awaitsHeirs && mayWait))
-            .map(it -> new ChangedShards(state, it, since)));
+            .map(it -> ChangedShards.since(since, state, it)));
   }
 
   private boolean awaitsHeirs(ClusterState state) {
@@ -160,37 +164,72 @@ final class ShardMapFeed {
   }
 
   private void publish(ShardMapDelta round) {
-    List<Follower> behind;
-    synchronized (this) {
-      if (round.version() == round.since()) {
-        return;
+    if (round.version() != round.since()) {
+      synchronized (this) {
+        recent.add(round);
+        hints.dropThoseIn(round);
       }
-      recent.add(round);
-      behind = waiting.stream().filter(follower -> follower.known() < round.version()).toList();
-      behind.forEach(waiting::remove);
+      wakeFollowers().join();
     }
-    behind.forEach(follower -> follower.reply().complete(Optional.of(tell(List.of(round)))));
   }
 
-  private WatchMapReply tell(List<ShardMapDelta> rounds) {
-    if (rounds.size() == 1) {
-      return shelf.begin(rounds.getFirst());
+  /** Completes when all have been answered, and so counted towards the next rest. */
+  private CompletableFuture<Void> wakeFollowers() {
+    List<Follower> woken;
+    synchronized (this) {
+      woken = List.copyOf(waiting);
+      waiting.clear();
     }
-    WatchMapReply.Builder joined = rounds.getLast().heading();
-    rounds.forEach(round -> joined.addAllPages(round.pages()));
-    return joined.build();
+    return CompletableFuture.allOf(
+        Lists.partition(woken, REPLIES_PER_THREAD).stream()
+            .map(
+                some ->
+                    CompletableFuture.runAsync(
+                        () -> some.forEach(this::answerOrHold),
+                        work -> environment.start("send-map", work)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void answerOrHold(Follower follower) {
+    long known = follower.request().getKnownVersion();
+    Optional<ShardMapDelta> missed = Optional.empty();
+    Optional<WatchMapReply> hint = Optional.empty();
+    synchronized (this) {
+      askedNanos = environment.nanos();
+      long newest = recent.newest().version();
+      if (!ended && known >= recent.oldestVersion() && known < newest) {
+        missed = Optional.of(recent.after(known));
+      } else if (!ended && known >= newest && known <= Math.max(newest, reachedVersion)) {
+        hint = hints.newsFor(follower.request());
+        if (hint.isEmpty()) {
+          waiting.add(follower);
+          return;
+        }
+      }
+    }
+    boolean columns = follower.request().getAcceptsColumns();
+    follower.reply().complete(hint.isPresent() ? hint : missed.map(it -> cache.begin(it, columns)));
+  }
+
+  private synchronized void requireRoom() {
+    if (waiting.size() >= MOST_WAITING) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription(MOST_WAITING + " clients follow '" + name + "' already")
+          .asRuntimeException();
+    }
   }
 
   private void tellNothing(Follower follower) {
     synchronized (this) {
       waiting.remove(follower);
     }
-    var nothing = WatchMapReply.newBuilder().setVersion(follower.known()).build();
+    var nothing =
+        WatchMapReply.newBuilder().setVersion(follower.request().getKnownVersion()).build();
     follower.reply().complete(Optional.of(nothing));
   }
 
-  private synchronized long newestVersion() {
-    return recent.newestVersion();
+  private synchronized ShardMapDelta newest() {
+    return recent.newest();
   }
 
   private synchronized boolean isWanted() {

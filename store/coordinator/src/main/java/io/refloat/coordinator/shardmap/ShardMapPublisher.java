@@ -2,22 +2,31 @@ package io.refloat.coordinator.shardmap;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableId;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.Callers;
+import io.refloat.protocol.admin.ShardLocation.State;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 
 /**
  * Answers the followers of every table, for one term. One that is nearly up to date is served by
@@ -27,9 +36,12 @@ import java.util.concurrent.CompletableFuture;
 public final class ShardMapPublisher {
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final Environment environment;
-  private final DeltaPageCache shelf;
+  private final DeltaPageCache cache;
   private final SharedMapReads reads;
   private final PublishInterval pace;
+  private final MapDownloads downloads;
+  private final Queue<Reassignment> unhinted = new ConcurrentLinkedQueue<>();
+  private final Executor hinting;
 
   /** By the id of their table. Guarded by this. */
   private final Map<Long, ShardMapFeed> feeds = new HashMap<>();
@@ -38,9 +50,32 @@ public final class ShardMapPublisher {
       Engine<ClusterState, ClusterChange, Effect> engine, Environment environment) {
     this.engine = engine;
     this.environment = environment;
-    shelf = new DeltaPageCache(environment);
-    reads = new SharedMapReads(engine, environment, shelf);
+    cache = new DeltaPageCache(environment);
+    reads = new SharedMapReads(engine, environment, cache);
     pace = new PublishInterval(environment);
+    downloads = new MapDownloads(environment);
+    hinting = MoreExecutors.newSequentialExecutor(work -> environment.start("hint-heirs", work));
+  }
+
+  /** Tells followers of heirs without waiting for the state. Called in order of epochs. */
+  public void reassigned(List<Reassignment> durable) {
+    unhinted.addAll(durable);
+    hinting.execute(this::hint);
+  }
+
+  private void hint() {
+    var byTable = new LinkedHashMap<TableId, List<MapEntry>>();
+    for (Reassignment next = unhinted.poll(); next != null; next = unhinted.poll()) {
+      long epoch = next.firstEpoch().value();
+      for (ShardState shard : next.shards()) {
+        byTable
+            .computeIfAbsent(shard.table(), _ -> new ArrayList<>())
+            .add(
+                new MapEntry(
+                    shard.id().value(), shard.range(), epoch++, next.heir(), State.OPENING));
+      }
+    }
+    byTable.forEach((table, heirs) -> feedOf(table.value()).ifPresent(feed -> feed.hint(heirs)));
   }
 
   /** Answers a watch that is a call of its own. */
@@ -74,21 +109,25 @@ public final class ShardMapPublisher {
   /** Answers when there is news, or with none once {@code until} is complete. */
   public CompletableFuture<WatchMapReply> watch(
       WatchMapRequest request, CompletableFuture<?> until) {
-    Optional<WatchMapReply> nextPage = shelf.resume(request.getFrom());
+    Optional<WatchMapReply> nextPage = cache.resume(request.getFrom(), request.getAcceptsColumns());
     if (nextPage.isPresent()) {
+      downloads.goesOn(request.getFrom().getDownload(), !nextPage.get().hasRest());
       return completedFuture(nextPage.get());
     }
     if (request.getKnownTableId() == 0 || request.getKnownVersion() <= 0) {
       return wholeMap(request);
     }
-    return feedFor(request)
-        .map(feed -> feed.next(request.getKnownVersion(), until))
+    return feedOf(request.getKnownTableId())
+        .filter(feed -> feed.isOf(request.getTable()))
+        .map(feed -> feed.next(request, until))
         .orElseGet(() -> completedFuture(Optional.empty()))
         .thenCompose(reply -> reply.isPresent() ? completedFuture(reply.get()) : catchUp(request));
   }
 
   private CompletableFuture<WatchMapReply> wholeMap(WatchMapRequest request) {
-    return reads.whole(request.getTable()).thenApply(shelf::begin);
+    return reads
+        .whole(request.getTable())
+        .thenCompose(map -> downloads.admit(cache.begin(map, request.getAcceptsColumns())));
   }
 
   private CompletableFuture<WatchMapReply> catchUp(WatchMapRequest request) {
@@ -100,13 +139,14 @@ public final class ShardMapPublisher {
                 feedFrom(news);
               }
               // A version that the table never had is from some other cluster.
-              return news.serves(request) ? completedFuture(shelf.begin(news)) : wholeMap(request);
+              return news.serves(request)
+                  ? completedFuture(cache.begin(news, request.getAcceptsColumns()))
+                  : wholeMap(request);
             });
   }
 
-  private synchronized Optional<ShardMapFeed> feedFor(WatchMapRequest request) {
-    return Optional.ofNullable(feeds.get(request.getKnownTableId()))
-        .filter(feed -> feed.isOf(request.getTable()));
+  private synchronized Optional<ShardMapFeed> feedOf(long table) {
+    return Optional.ofNullable(feeds.get(table));
   }
 
   private synchronized void feedFrom(ShardMapDelta news) {
@@ -114,7 +154,7 @@ public final class ShardMapPublisher {
   }
 
   private ShardMapFeed startFeed(ShardMapDelta first) {
-    var feed = new ShardMapFeed(first, environment, shelf, pace);
+    var feed = new ShardMapFeed(first, environment, cache, pace);
     environment.start(
         "feed-map",
         () -> {

@@ -4,13 +4,17 @@ import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  * something that they have seen. For any thread.
  */
 final class SharedMapReads {
+  /** So many shards take the core a few milliseconds. */
+  private static final int SLICE = 4_096;
+
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final Environment environment;
-  private final DeltaPageCache shelf;
+  private final DeltaPageCache cache;
 
   /** Guarded by this. Has an entry for each subject that a thread is reading. */
   private final Map<Subject, Optional<Read>> next = new HashMap<>();
@@ -35,10 +42,10 @@ final class SharedMapReads {
   SharedMapReads(
       Engine<ClusterState, ClusterChange, Effect> engine,
       Environment environment,
-      DeltaPageCache shelf) {
+      DeltaPageCache cache) {
     this.engine = engine;
     this.environment = environment;
-    this.shelf = shelf;
+    this.cache = cache;
   }
 
   CompletableFuture<ShardMapDelta> whole(String table) {
@@ -79,19 +86,62 @@ final class SharedMapReads {
     return read.orElse(null);
   }
 
-  /** On the core's thread. The packing is left to whoever calls the result. */
+  /** On the core's thread. The packing, and any further slices, are left to the result's caller. */
   private Supplier<ShardMapDelta> pick(ClusterState state, Subject subject, long since) {
-    TableState table =
-        ChangedShards.serving(state, subject.name())
-            .orElseThrow(
-                () ->
-                    Status.NOT_FOUND
-                        .withDescription("there is no table '" + subject.name() + "'")
-                        .asRuntimeException());
-    if (table.id().value() == subject.id() && since <= table.mapVersion()) {
-      return new ChangedShards(state, table, since)::pack;
+    TableState table = tableIn(state, subject.name());
+    long id = table.id().value();
+    if (id == subject.id() && since <= table.mapVersion()) {
+      ChangedShards changed = ChangedShards.since(since, state, table);
+      return () -> changed.pack(0);
     }
-    Optional<ShardMapDelta> packed = shelf.whole(table.id().value(), table.mapVersion());
-    return packed.isPresent() ? packed::get : new ChangedShards(state, table, 0)::pack;
+    ShardMapDelta kept =
+        cache.whole(id).filter(it -> table.mapVersion() - it.version() <= SLICE).orElse(null);
+    if (kept != null) {
+      ChangedShards changed = ChangedShards.since(kept.version(), state, table);
+      return () ->
+          changed.version() == kept.version() ? kept : changed.packOver(kept.entries().toList());
+    }
+    ChangedShards first = ChangedShards.slice(RowKey.UNBOUNDED, SLICE, state, table);
+    return table.shards().size() <= SLICE
+        ? () -> first.packOver(List.of())
+        : () -> readOn(first, new Subject(subject.name(), id));
+  }
+
+  /** The slices are of several versions, so what has changed since the first is laid over them. */
+  private ShardMapDelta readOn(ChangedShards first, Subject subject) {
+    var entries = new ArrayList<>(first.entries());
+    while (!entries.getLast().range().end().equals(RowKey.UNBOUNDED)) {
+      RowKey from = entries.getLast().range().end();
+      entries.addAll(
+          onCore(subject, (state, table) -> ChangedShards.slice(from, SLICE, state, table))
+              .entries());
+    }
+    return onCore(subject, (state, table) -> ChangedShards.since(first.version(), state, table))
+        .packOver(entries);
+  }
+
+  private ChangedShards onCore(
+      Subject subject, BiFunction<ClusterState, TableState, ChangedShards> read) {
+    return engine
+        .transact(
+            view -> {
+              TableState table = tableIn(view.state(), subject.name());
+              if (table.id().value() != subject.id()) {
+                throw Status.UNAVAILABLE
+                    .withDescription("the table was replaced")
+                    .asRuntimeException();
+              }
+              return read.apply(view.state(), table);
+            })
+        .join();
+  }
+
+  private static TableState tableIn(ClusterState state, String name) {
+    return ChangedShards.serving(state, name)
+        .orElseThrow(
+            () ->
+                Status.NOT_FOUND
+                    .withDescription("there is no table '" + name + "'")
+                    .asRuntimeException());
   }
 }

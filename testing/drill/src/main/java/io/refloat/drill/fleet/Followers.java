@@ -52,7 +52,7 @@ final class Followers implements AutoCloseable {
   private volatile boolean closed;
 
   /** When by the wall clock a version was heard of, and how many pages add up to it. */
-  private record Heard(long version, long micros, int pages) {}
+  private record Heard(List<Long> versionAndHint, long micros, int pages) {}
 
   /** Hashes quicker than a {@link ByteString}, and keeps the checksum beside the bytes. */
   private record Content(int checksum, ByteBuffer bytes) {
@@ -134,13 +134,13 @@ final class Followers implements AutoCloseable {
 
   /** When, by the wall clock, the last of them first had a map with no orphans of those servers. */
   long whenAllKnewHeirsOf(Set<Long> lost) {
-    var hasOrphans = new HashMap<Map.Entry<String, Long>, Boolean>();
+    var hasOrphans = new HashMap<Map.Entry<String, List<Long>>, Boolean>();
     long last = 0;
     for (Follower follower : followers) {
       Predicate<Heard> isTooOld =
           it ->
               hasOrphans.computeIfAbsent(
-                  Map.entry(follower.table, it.version()),
+                  Map.entry(follower.table, it.versionAndHint()),
                   _ -> MapDigest.hasOrphans(follower.pages().subList(0, it.pages()), lost));
       last =
           Math.max(
@@ -185,6 +185,7 @@ final class Followers implements AutoCloseable {
     private final List<ByteString> pages = new ArrayList<>();
     private final List<Heard> heard = new ArrayList<>();
     private volatile long tableId;
+    private volatile long hintedEpoch;
 
     Follower(ActiveCoordinator coordinator, String table) {
       this.coordinator = coordinator;
@@ -200,6 +201,8 @@ final class Followers implements AutoCloseable {
               .setTable(table)
               .setKnownTableId(tableId)
               .setKnownVersion(version)
+              .setAcceptsColumns(true)
+              .setHintedEpoch(hintedEpoch)
               .setWaitMillis((int) WAIT.toMillis())
               .build();
       MapUpdate.fetch(request, page -> call(coordinator, page).thenApply(Followers.this::share))
@@ -233,8 +236,13 @@ final class Followers implements AutoCloseable {
         heard.clear();
         tableId = news.schema().getId();
       }
+      if (news.whole() || news.hintedEpoch() != 0) {
+        hintedEpoch = news.hintedEpoch();
+      }
       if (pages.addAll(news.pages())) {
-        heard.add(new Heard(news.version(), environment.wallMicros(), pages.size()));
+        heard.add(
+            new Heard(
+                List.of(news.version(), hintedEpoch), environment.wallMicros(), pages.size()));
       }
       version = news.version();
     }

@@ -20,6 +20,8 @@ final class MapDigest {
   private final NavigableMap<ByteString, Placed> byStart =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
+  private final Map<Long, ShardLocation> byId = new HashMap<>();
+
   private MapDigest(List<ByteString> pages) {
     pages.forEach(page -> apply(MapPages.unpack(page)));
   }
@@ -44,10 +46,25 @@ final class MapDigest {
             .anyMatch(owner -> owner == 0 || lost.contains(owner));
   }
 
+  /** As news that a hint has overtaken is, or a hint that news has. */
+  private static boolean isOlder(ShardLocation told, ShardLocation known) {
+    return told.getEpoch() < known.getEpoch()
+        || (told.getEpoch() == known.getEpoch() && told.getState() == ShardLocation.State.OPENING);
+  }
+
   private void apply(MapPage page) {
     Map<Long, ServerLocation> servers = new HashMap<>();
     page.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
-    for (ShardLocation shard : page.getShardsList()) {
+    for (ShardLocation told : page.getShardsList()) {
+      ShardLocation known = byId.get(told.getShardId());
+      if (known == null ? page.getById() : isOlder(told, known)) {
+        continue;
+      }
+      ShardLocation shard =
+          known != null && page.getById()
+              ? told.toBuilder().setRange(known.getRange()).build()
+              : told;
+      byId.put(shard.getShardId(), shard);
       ByteString start = shard.getRange().getStart();
       ByteString end = shard.getRange().getEnd();
       (end.isEmpty() ? byStart.tailMap(start) : byStart.subMap(start, end)).clear();

@@ -1,0 +1,83 @@
+package io.refloat.client.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** One table's routes, by key and by id. One thread changes it, and any may look up a key. */
+final class RouteIndex {
+  private final NavigableMap<byte[], Slot> byStart =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private final Map<Long, Slot> byId = new HashMap<>();
+
+  /** A shard's place in both indexes, so that a new owner costs no search by key. */
+  static final class Slot {
+    private volatile ShardRoute route;
+
+    private Slot(ShardRoute route) {
+      this.route = route;
+    }
+
+    ShardRoute route() {
+      return route;
+    }
+
+    /** A hint of an heir may have come before older news, which must not undo it. */
+    void update(ShardRoute next, List<Request> displaced) {
+      if (next.epoch >= route.epoch) {
+        displaced.addAll(route.replace());
+        route = next;
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return byStart.isEmpty();
+  }
+
+  @Nullable ShardRoute atOrBelow(byte[] row) {
+    Map.Entry<byte[], Slot> entry = byStart.floorEntry(row);
+    return entry == null ? null : entry.getValue().route;
+  }
+
+  @Nullable Slot slotOf(long shardId) {
+    return byId.get(shardId);
+  }
+
+  /** Each replaces those that it overlaps. Returns the requests that relied on them. */
+  List<Request> put(List<ShardRoute> routes) {
+    var displaced = new ArrayList<Request>();
+    for (ShardRoute route : routes) {
+      Slot same = byId.get(route.shardId);
+      if (same != null
+          && Arrays.equals(same.route.start, route.start)
+          && Arrays.equals(same.route.end, route.end)) {
+        same.update(route, displaced);
+        continue;
+      }
+      Map<byte[], Slot> overlapped =
+          route.end.length == 0
+              ? byStart.tailMap(route.start)
+              : byStart.subMap(route.start, route.end);
+      for (Slot old : overlapped.values()) {
+        displaced.addAll(old.route.replace());
+        byId.remove(old.route.shardId);
+        byStart.remove(old.route.start);
+      }
+      var slot = new Slot(route);
+      byStart.put(route.start, slot);
+      byId.put(route.shardId, slot);
+    }
+    return displaced;
+  }
+
+  /** Notes that no route counts any more, and adds the requests that relied on one. */
+  void abandon(List<Request> displaced) {
+    byStart.values().forEach(slot -> displaced.addAll(slot.route.replace()));
+  }
+}
