@@ -17,10 +17,10 @@ import java.util.function.Function;
  * @param schema empty if there was no news
  * @param whole otherwise each shard in the pages replaces those that it overlaps
  * @param pages for {@link MapPages#unpack}, to be applied in order
- * @param hintedEpoch not 0 if the pages are only a hint of heirs, which no version shows yet
+ * @param hintNumber not 0 if the pages are only a hint of heirs, which no version shows yet
  */
 public record MapUpdate(
-    TableSchema schema, long version, boolean whole, List<ByteString> pages, long hintedEpoch) {
+    TableSchema schema, long version, boolean whole, List<ByteString> pages, long hintNumber) {
   public MapUpdate(TableSchema schema, long version, boolean whole, List<ByteString> pages) {
     this(schema, version, whole, pages, 0);
   }
@@ -50,7 +50,7 @@ public record MapUpdate(
                           reply.getVersion(),
                           reply.getWhole(),
                           pages,
-                          reply.getHintedEpoch()));
+                          reply.getHintNumber()));
             });
   }
 }

@@ -130,6 +130,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     staging = new StagingService(term.engine());
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
     maps = new MapService(term.engine(), term.environment(), time::isAlone);
+    assignments.reassigner().onReassigned(maps::reassigned);
   }
 
   /** Carries on from the state, as if all that is unsettled in it had just changed. */

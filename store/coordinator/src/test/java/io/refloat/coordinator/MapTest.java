@@ -81,6 +81,41 @@ class MapTest {
   }
 
   @Test
+  void followersHearOfOneServersHeirsWhileTheMapWaitsForTheNextFence() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<SimulatedFollower> followers = follow(cluster, "t", 3, /* columns= */ true);
+          awaitAgreement(cluster, "t", followers);
+          cluster.sleep(Duration.ofSeconds(1));
+          List<Long> before =
+              shardsIn(cluster.map("t")).stream().map(ShardLocation::getEpoch).toList();
+
+          // Only a short tail is reassigned ahead of the state.
+          cluster.world.logEntryBytes = 100;
+          cluster.servers.subList(0, 2).forEach(server -> server.node.kill());
+          cluster.awaitRecovered(2);
+          awaitAgreement(cluster, "t", followers);
+
+          List<ShardLocation> moved =
+              shardsIn(cluster.map("t")).stream()
+                  .filter(it -> !before.contains(it.getEpoch()))
+                  .map(
+                      it ->
+                          it.toBuilder().clearRange().setState(ShardLocation.State.OPENING).build())
+                  .toList();
+          assertThat(moved).isNotEmpty();
+          followers.forEach(
+              it ->
+                  assertThat(it.hints)
+                      .hasSizeGreaterThanOrEqualTo(moved.size() / 2)
+                      .isSubsetOf(moved));
+        });
+  }
+
+  @Test
   void aLongMapAndLongNewsComeInPages() {
     SimulatedCluster.run(
         1,

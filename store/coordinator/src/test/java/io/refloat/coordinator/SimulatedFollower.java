@@ -67,8 +67,8 @@ final class SimulatedFollower {
   }
 
   private void take(MapUpdate news) {
-    if (news.hintedEpoch() != 0) {
-      known.setHintedEpoch(news.hintedEpoch());
+    if (news.hintNumber() != 0) {
+      known.setHintNumber(news.hintNumber());
       hints.addAll(SimulatedCluster.shardsIn(news));
       return;
     }

@@ -35,7 +35,7 @@ final class ShardMap {
   // Used by one update at a time, and between updates to ask for the next.
   private long tableId;
   private long version;
-  private long hintedEpoch;
+  private long hintNumber;
 
   /** A part of an update, after which every row has a route again. */
   interface Step {
@@ -68,7 +68,7 @@ final class ShardMap {
         .setKnownTableId(tableId)
         .setKnownVersion(version)
         .setAcceptsColumns(true)
-        .setHintedEpoch(hintedEpoch);
+        .setHintNumber(hintNumber);
   }
 
   /**
@@ -80,7 +80,7 @@ final class ShardMap {
     boolean isComplete = true;
     if (news.whole() || routes.isEmpty()) {
       tableId = news.schema().getId();
-      hintedEpoch = 0;
+      hintNumber = 0;
       var whole = new RouteIndex();
       for (ByteString packed : news.pages()) {
         MapPage page = MapPages.unpack(packed);
@@ -91,9 +91,9 @@ final class ShardMap {
       }
       inTurn.accept(() -> replaceAll(whole));
     } else {
-      isComplete = updateInSlices(news, inTurn) || news.hintedEpoch() != 0;
+      isComplete = updateInSlices(news, inTurn) || news.hintNumber() != 0;
     }
-    hintedEpoch = Math.max(hintedEpoch, news.hintedEpoch());
+    hintNumber = Math.max(hintNumber, news.hintNumber());
     version = isComplete ? news.version() : 0;
   }
 
@@ -114,7 +114,7 @@ final class ShardMap {
       MapPage page = MapPages.unpack(packed);
       if (page.getById()) {
         put(slice, inTurn);
-        knewAll &= move(page, news.hintedEpoch() != 0, inTurn);
+        knewAll &= move(page, news.hintNumber() != 0, inTurn);
         continue;
       }
       for (ShardRoute route : routesIn(page)) {

@@ -74,7 +74,7 @@ class ShardMapTest {
     assertThat(map.whatIsKnown().getKnownVersion()).isZero();
   }
 
-  private static MapUpdate byId(long shard, long epoch, State state, long hintedEpoch) {
+  private static MapUpdate byId(long shard, long epoch, State state, long hintNumber) {
     var page = MapPage.newBuilder().setById(true);
     page.addShardsBuilder().setShardId(shard).setEpoch(epoch).setState(state);
     return new MapUpdate(
@@ -82,7 +82,7 @@ class ShardMapTest {
         2,
         false,
         List.of(MapPages.packInColumns(page.build())),
-        hintedEpoch);
+        hintNumber);
   }
 
   private static void add(MapPage.Builder page, int start, int end) {

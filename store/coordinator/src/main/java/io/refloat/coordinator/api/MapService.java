@@ -1,8 +1,8 @@
 package io.refloat.coordinator.api;
 
 import com.google.common.primitives.Ints;
+import io.refloat.coordinator.assignment.Reassignment;
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.shardmap.Reassignment;
 import io.refloat.coordinator.shardmap.ShardMapPublisher;
 import io.refloat.coordinator.shardmap.WatchSessions;
 import io.refloat.coordinator.state.ClusterChange;

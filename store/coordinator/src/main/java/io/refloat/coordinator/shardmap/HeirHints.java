@@ -9,31 +9,32 @@ import java.util.TreeMap;
 
 /** The heirs of one table's orphans, from when they are durable until a round has told of them. */
 final class HeirHints {
-  /** By the last epoch in each. */
-  private final NavigableMap<Long, ByteString> pages = new TreeMap<>();
+  private record Hint(long lastEpoch, ByteString page) {}
+
+  private final NavigableMap<Long, Hint> byNumber = new TreeMap<>();
 
   private long coveredEpoch;
 
-  void add(long lastEpoch, ByteString page) {
+  void add(long number, long lastEpoch, ByteString page) {
     if (lastEpoch > coveredEpoch) {
-      pages.put(lastEpoch, page);
+      byNumber.put(number, new Hint(lastEpoch, page));
     }
   }
 
   void dropThoseIn(ShardMapDelta round) {
     coveredEpoch = round.counters().epoch();
-    pages.headMap(coveredEpoch, true).clear();
+    byNumber.values().removeIf(it -> it.lastEpoch() <= coveredEpoch);
   }
 
   Optional<WatchMapReply> newsFor(WatchMapRequest follower) {
-    NavigableMap<Long, ByteString> unheard = pages.tailMap(follower.getHintedEpoch(), false);
+    NavigableMap<Long, Hint> unheard = byNumber.tailMap(follower.getHintNumber(), false);
     return unheard.isEmpty() || !follower.getAcceptsColumns()
         ? Optional.empty()
         : Optional.of(
             WatchMapReply.newBuilder()
                 .setVersion(follower.getKnownVersion())
-                .setHintedEpoch(unheard.lastKey())
-                .addAllPages(unheard.values())
+                .setHintNumber(unheard.lastKey())
+                .addAllPages(unheard.values().stream().map(Hint::page).toList())
                 .build());
   }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class MapDownloads {
   /** With a reply each on its way, these fill 25 Gbit/s over a round trip of 3 ms. */
-  static final int AT_ONCE = 64;
+  private static final int AT_ONCE = 64;
 
   /** For a turn, and for the call for the next page. Well within a client's timeout. */
   private static final Duration PATIENCE = Timeouts.DEFAULT.silence();
@@ -27,8 +27,13 @@ final class MapDownloads {
 
   // Guarded by this. Nothing is completed while it is held.
   private final Map<Long, Environment.Alarm> running = new HashMap<>();
-  private final SequencedSet<CompletableFuture<Long>> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Turn> waiting = new LinkedHashSet<>();
   private long lastDownload;
+
+  /** Gives the number of a download. */
+  private static final class Turn {
+    final CompletableFuture<Long> begun = new CompletableFuture<>();
+  }
 
   MapDownloads(Environment environment) {
     this.environment = environment;
@@ -39,13 +44,13 @@ final class MapDownloads {
     if (!first.hasRest()) {
       return CompletableFuture.completedFuture(first);
     }
-    var turn = new CompletableFuture<Long>();
+    var turn = new Turn();
     synchronized (this) {
       waiting.add(turn);
     }
     Environment.Alarm refusal = environment.after(PATIENCE, () -> refuse(turn));
     admitNext();
-    return turn.thenApply(
+    return turn.begun.thenApply(
         download -> {
           refusal.cancel();
           return first.toBuilder()
@@ -70,7 +75,7 @@ final class MapDownloads {
   }
 
   private void admitNext() {
-    CompletableFuture<Long> turn;
+    Turn turn;
     long download;
     synchronized (this) {
       if (waiting.isEmpty() || running.size() >= AT_ONCE) {
@@ -80,14 +85,14 @@ final class MapDownloads {
       download = ++lastDownload;
       count(download);
     }
-    turn.complete(download);
+    turn.begun.complete(download);
   }
 
   private void count(long download) {
     running.put(download, environment.after(PATIENCE, () -> goesOn(download, true)));
   }
 
-  private void refuse(CompletableFuture<Long> turn) {
+  private void refuse(Turn turn) {
     int others;
     synchronized (this) {
       if (!waiting.remove(turn)) {
@@ -95,7 +100,7 @@ final class MapDownloads {
       }
       others = waiting.size() + running.size();
     }
-    turn.completeExceptionally(
+    turn.begun.completeExceptionally(
         Status.RESOURCE_EXHAUSTED
             .withDescription(
                 others + " other clients are fetching shard maps; ask again in a moment")

@@ -86,11 +86,12 @@ final class ShardMapFeed {
     return follower.reply();
   }
 
-  /** Tells followers of heirs at once, and ahead of the state. Their epochs rise. */
-  void hint(List<MapEntry> heirs) {
+  /** Tells followers of heirs at once, and ahead of the state. The numbers rise. */
+  void hint(long number, List<MapEntry> heirs) {
     ByteString page = PackedPage.hint(heirs);
+    long lastEpoch = heirs.stream().mapToLong(MapEntry::epoch).max().orElse(0);
     synchronized (this) {
-      hints.add(heirs.getLast().epoch(), page);
+      hints.add(number, lastEpoch, page);
     }
     wakeFollowers();
   }
@@ -201,7 +202,7 @@ final class ShardMapFeed {
         missed = Optional.of(recent.after(known));
       } else if (!ended && known >= newest && known <= Math.max(newest, reachedVersion)) {
         hint = hints.newsFor(follower.request());
-        if (hint.isEmpty()) {
+        if (hint.isEmpty() && !follower.reply().isDone()) {
           waiting.add(follower);
           return;
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.assignment.Reassignment;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
@@ -43,6 +44,9 @@ public final class ShardMapPublisher {
   private final Queue<Reassignment> unhinted = new ConcurrentLinkedQueue<>();
   private final Executor hinting;
 
+  /** Used only by that executor. */
+  private long hints;
+
   /** By the id of their table. Guarded by this. */
   private final Map<Long, ShardMapFeed> feeds = new HashMap<>();
 
@@ -57,7 +61,7 @@ public final class ShardMapPublisher {
     hinting = MoreExecutors.newSequentialExecutor(work -> environment.start("hint-heirs", work));
   }
 
-  /** Tells followers of heirs without waiting for the state. Called in order of epochs. */
+  /** Tells followers of heirs without waiting for the state. */
   public void reassigned(List<Reassignment> durable) {
     unhinted.addAll(durable);
     hinting.execute(this::hint);
@@ -66,7 +70,7 @@ public final class ShardMapPublisher {
   private void hint() {
     var byTable = new LinkedHashMap<TableId, List<MapEntry>>();
     for (Reassignment next = unhinted.poll(); next != null; next = unhinted.poll()) {
-      long epoch = next.firstEpoch().value();
+      long epoch = next.firstEpoch();
       for (ShardState shard : next.shards()) {
         byTable
             .computeIfAbsent(shard.table(), _ -> new ArrayList<>())
@@ -75,7 +79,10 @@ public final class ShardMapPublisher {
                     shard.id().value(), shard.range(), epoch++, next.heir(), State.OPENING));
       }
     }
-    byTable.forEach((table, heirs) -> feedOf(table.value()).ifPresent(feed -> feed.hint(heirs)));
+    // A later coordinator's hints have higher numbers.
+    long number = (engine.generation() << Integer.SIZE) + ++hints;
+    byTable.forEach(
+        (table, heirs) -> feedOf(table.value()).ifPresent(feed -> feed.hint(number, heirs)));
   }
 
   /** Answers a watch that is a call of its own. */

@@ -78,6 +78,7 @@ public final class WatchSessions {
     Status.Code code = Status.fromThrowable(failure).getCode();
     return cause instanceof IllegalArgumentException
         || code == Status.Code.INVALID_ARGUMENT
+        || code == Status.Code.RESOURCE_EXHAUSTED
         || code == Status.Code.NOT_FOUND;
   }
 

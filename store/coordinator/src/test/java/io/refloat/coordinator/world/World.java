@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 
 /** All that is outside the coordinator, and what has gone wrong there. For one thread at a time. */
 public final class World {
+  /** What a fence says that each entry of a server's log takes. */
+  public int logEntryBytes = 1 << 20;
+
   /** Commands at which every server says that it is working, and does nothing. */
   public Predicate<ShardCommand> stalling = _ -> false;
 

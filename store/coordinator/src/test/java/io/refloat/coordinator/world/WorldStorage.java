@@ -17,7 +17,6 @@ import java.util.List;
  * Shared storage as a coordinator sees it: the servers' files are the world's, and its own real.
  */
 public final class WorldStorage implements SharedStorage {
-  private static final int ENTRY_BYTES = 1 << 20;
 
   private final World world;
   private final SharedStorage own;
@@ -42,7 +41,9 @@ public final class WorldStorage implements SharedStorage {
     world.fencedAt.putIfAbsent(path.name(), world.now());
     long end = world.stored.computeIfAbsent(path.name(), _ -> new ArrayList<>()).size();
     return new FencedLog(
-        0, end, end == 0 ? List.of() : List.of(new FencedLog.Span(0, end, end * ENTRY_BYTES)));
+        0,
+        end,
+        end == 0 ? List.of() : List.of(new FencedLog.Span(0, end, end * world.logEntryBytes)));
   }
 
   @Override

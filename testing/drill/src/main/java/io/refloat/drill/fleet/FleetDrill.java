@@ -21,12 +21,7 @@ public final class FleetDrill implements Drill {
 
   /** The heap that it has to fit in, and otherwise what it gets on a machine of 8 cores. */
   private static final List<String> COORDINATOR_JVM =
-      List.of(
-          "-Xms4g",
-          "-Xmx4g",
-          "-XX:+AlwaysPreTouch",
-          "-Dio.netty.eventLoopThreads=8",
-          "-XX:TieredStopAtLevel=4");
+      List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-Dio.netty.eventLoopThreads=8");
 
   private final FleetPlan plan;
 

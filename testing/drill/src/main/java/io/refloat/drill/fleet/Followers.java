@@ -185,7 +185,7 @@ final class Followers implements AutoCloseable {
     private final List<ByteString> pages = new ArrayList<>();
     private final List<Heard> heard = new ArrayList<>();
     private volatile long tableId;
-    private volatile long hintedEpoch;
+    private volatile long hintNumber;
 
     Follower(ActiveCoordinator coordinator, String table) {
       this.coordinator = coordinator;
@@ -202,7 +202,7 @@ final class Followers implements AutoCloseable {
               .setKnownTableId(tableId)
               .setKnownVersion(version)
               .setAcceptsColumns(true)
-              .setHintedEpoch(hintedEpoch)
+              .setHintNumber(hintNumber)
               .setWaitMillis((int) WAIT.toMillis())
               .build();
       MapUpdate.fetch(request, page -> call(coordinator, page).thenApply(Followers.this::share))
@@ -236,13 +236,12 @@ final class Followers implements AutoCloseable {
         heard.clear();
         tableId = news.schema().getId();
       }
-      if (news.whole() || news.hintedEpoch() != 0) {
-        hintedEpoch = news.hintedEpoch();
+      if (news.whole() || news.hintNumber() != 0) {
+        hintNumber = news.hintNumber();
       }
       if (pages.addAll(news.pages())) {
         heard.add(
-            new Heard(
-                List.of(news.version(), hintedEpoch), environment.wallMicros(), pages.size()));
+            new Heard(List.of(news.version(), hintNumber), environment.wallMicros(), pages.size()));
       }
       version = news.version();
     }

@@ -3,9 +3,11 @@ package io.refloat.drill.stucklock;
 import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.client.Admin;
+import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.Workers;
 import io.refloat.drill.load.Canaries;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.stage.Shape;
@@ -18,9 +20,12 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.Recovery;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hold takes the exclusive lock of a table that is under load, and never lets go by itself.
@@ -29,10 +34,12 @@ import java.util.SplittableRandom;
  */
 public final class StuckLockDrill implements Drill {
   private static final int LIVES_OF_OTHER_TABLES = 15;
+  private static final int LIVES_IN_A_FLOOD = 5;
   private static final Duration LONGEST_DRAIN = Duration.ofMinutes(10);
 
   private final Shape shape;
   private final int count;
+  private final int floodedTables;
   private final Optional<Duration> deadline;
 
   /**
@@ -47,14 +54,19 @@ public final class StuckLockDrill implements Drill {
       long otherTablesOperations,
       double otherTablesP99S,
       double otherTablesInDrainP99S,
+      @Nullable Flood flood,
       double blackoutFromDetectionS,
       double drainS,
       int completed) {}
 
+  /** As many operations again, over many tables that are free, while the one is still held. */
+  public record Flood(int tables, double otherTablesP99S, double drainS, int completed) {}
+
   /** The hold ends at {@code deadline} if there is one, and is otherwise cancelled. */
-  public StuckLockDrill(Shape shape, int count, Optional<Duration> deadline) {
+  public StuckLockDrill(Shape shape, int count, int floodedTables, Optional<Duration> deadline) {
     this.shape = shape;
     this.count = count;
+    this.floodedTables = floodedTables;
     this.deadline = deadline;
   }
 
@@ -74,6 +86,7 @@ public final class StuckLockDrill implements Drill {
       run.step("running operations on other tables");
       var others = new OtherTables(admin, servers);
       others.run(stage.table(), LIVES_OF_OTHER_TABLES);
+      Flood flood = floodedTables <= 0 ? null : flood(run, admin, servers, random);
       Duration blackout = killOne(run, stage, stage.servers().get(random.nextInt(servers.size())));
       long waiting = queued.stillQueued();
       if (waiting != count) {
@@ -84,7 +97,7 @@ public final class StuckLockDrill implements Drill {
       long released = System.nanoTime();
       var inDrain = new OtherTables(admin, servers);
       inDrain.run(stage.table(), 1);
-      Duration drain = awaitDrain(run, admin, released);
+      Duration drain = awaitDrain(run, admin, released, 0);
       int completed = queued.checkEnded(run.violations());
       LoadReport report = stage.verify();
       return new Findings(
@@ -94,10 +107,40 @@ public final class StuckLockDrill implements Drill {
               others.count(),
               seconds(others.p99()),
               seconds(inDrain.p99()),
+              flood,
               seconds(blackout),
               seconds(drain),
               completed));
     }
+  }
+
+  /** Each table is held until all have their share, so that the whole flood comes at once. */
+  private Flood flood(DrillRun run, Admin admin, List<String> servers, RandomGenerator random)
+      throws InterruptedException {
+    run.step("flooding %,d further tables".formatted(floodedTables));
+    var holds = new ArrayList<Long>();
+    var floods = new ArrayList<Queued>();
+    for (int i = 0; i < floodedTables; i++) {
+      String table = "flooded-" + run.seed() + "-" + i;
+      admin.run(
+          OperationRequest.createTable(
+              table, List.of(Family.named("f")), OperationRequest.evenHexSplits(4)));
+      holds.add(admin.submit(OperationRequest.holdTable(table).withDeadline(Duration.ofHours(1))));
+      floods.add(new Queued(admin, table));
+      floods.getLast().submit(Math.ceilDiv(count, floodedTables), servers, random);
+    }
+    long released = System.nanoTime();
+    Workers.run(
+        Environment.system(),
+        "release",
+        holds.size(),
+        holds.size(),
+        i -> admin.cancel(holds.get(i)));
+    var others = new OtherTables(admin, servers);
+    others.run("flooded-" + run.seed(), LIVES_IN_A_FLOOD);
+    Duration drain = awaitDrain(run, admin, released, count + 1);
+    int completed = floods.stream().mapToInt(it -> it.checkEnded(run.violations())).sum();
+    return new Flood(floodedTables, seconds(others.p99()), seconds(drain), completed);
   }
 
   private long hold(Admin admin, String table) throws InterruptedException {
@@ -133,12 +176,12 @@ public final class StuckLockDrill implements Drill {
     admin.await(hold);
   }
 
-  private static Duration awaitDrain(DrillRun run, Admin admin, long start)
+  private static Duration awaitDrain(DrillRun run, Admin admin, long start, int staying)
       throws InterruptedException {
     while (Environment.system().since(start).compareTo(LONGEST_DRAIN) < 0) {
       var status = admin.status();
-      int left = status.getQueuedOperations() + status.getRunningOperations();
-      if (left == 0) {
+      int left = status.getQueuedOperations() + status.getRunningOperations() - staying;
+      if (left <= 0) {
         break;
       }
       run.progress("%,d operations are left".formatted(left));

@@ -24,6 +24,12 @@ final class StuckLockCommand extends DrillSubcommand {
   private int queued = 10_000;
 
   @Option(
+      names = "--flooded-tables",
+      paramLabel = "N",
+      description = "Meanwhile, run as many operations at once on N further tables. Default: none.")
+  private int floodedTables;
+
+  @Option(
       names = "--deadline",
       paramLabel = "TIME",
       description = "End the stuck one by this deadline, such as 60s, and not by a cancel.")
@@ -31,7 +37,7 @@ final class StuckLockCommand extends DrillSubcommand {
 
   @Override
   protected Drill drill() {
-    return new StuckLockDrill(shape.get(), queued, Optional.ofNullable(deadline));
+    return new StuckLockDrill(shape.get(), queued, floodedTables, Optional.ofNullable(deadline));
   }
 
   @Override
