@@ -53,5 +53,8 @@ public final class Limits {
    */
   public static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The most that a closing shard hands over in place of a last flush. */
+  public static final int MAX_HANDOVER_BYTES = 128 << 10;
+
   private Limits() {}
 }

@@ -232,7 +232,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
         return true;
       }
     }
-    return !log.tail().isEmpty() && lacksLastSpan.test(log);
+    return !log.tail().isEmpty() && !log.isHandover() && lacksLastSpan.test(log);
   }
 
   /** A recovery adds such a span if the log ends before what its server had acknowledged. */

@@ -8,6 +8,7 @@ import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.FileReport;
+import io.refloat.coordinator.recovery.HandoverReport;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -21,6 +22,7 @@ import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinReply;
@@ -33,12 +35,13 @@ import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardLoad;
 import io.refloat.storage.Locator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** Servers join, show that they are alive, and report their files. */
 public final class MembershipService {
@@ -224,12 +227,23 @@ public final class MembershipService {
       throw new IllegalArgumentException("a report has at most " + MAX_REPORT_BYTES + " bytes");
     }
     var server = new IncarnationId(request.getIncarnation());
-    List<FileReport> reports = request.getChangesList().stream().map(FileReport::of).toList();
+    var reports = new ArrayList<FileReport>();
+    var recordings = new ArrayList<Predicate<Transaction<ClusterState, ClusterChange, Effect>>>();
+    for (FileChange change : request.getChangesList()) {
+      Optional<HandoverReport> handover = HandoverReport.of(change);
+      if (handover.isPresent()) {
+        recordings.add(transaction -> handover.get().record(transaction, server));
+      } else {
+        FileReport report = FileReport.of(change);
+        reports.add(report);
+        recordings.add(transaction -> report.record(transaction, server));
+      }
+    }
     return engine.transact(
         transaction -> {
           FileReport.checkAll(reports, server, transaction.state());
           var reply = RecordFilesReply.newBuilder();
-          reports.forEach(report -> reply.addRecorded(report.record(transaction, server)));
+          recordings.forEach(it -> reply.addRecorded(it.test(transaction)));
           request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
           return reply.build();
         });

@@ -44,6 +44,7 @@ public final class AssignmentDriver {
   private final StalledFlushes flushes;
   private final PlacementQueue unplaced;
   private final Reassigner reassigner;
+  private final Handovers handovers;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
 
@@ -59,7 +60,8 @@ public final class AssignmentDriver {
     this.leases = leases;
     this.pending = new PendingCommands(loads);
     this.slowOpens = new SlowOpenPolicy(term, pending, detector);
-    this.commands = new CommandDispatcher(term, pending, leases, slowOpens, tails);
+    this.handovers = new Handovers(term);
+    this.commands = new CommandDispatcher(term, pending, leases, slowOpens, tails, handovers);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.crashCounts = new CrashCountReset(term);
@@ -113,6 +115,10 @@ public final class AssignmentDriver {
     settle(transaction);
   }
 
+  public void expect(Effect.ExpectHandover handover) {
+    handovers.expect(handover);
+  }
+
   public Reassigner reassigner() {
     return reassigner;
   }
@@ -149,6 +155,7 @@ public final class AssignmentDriver {
     quarantine.follow(shard);
     crashCounts.follow(shard);
     flushes.follow(shard);
+    handovers.follow(transaction.state(), shard);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
       slowOpens.forget(shard.id());
@@ -235,6 +242,7 @@ public final class AssignmentDriver {
     quarantine.forget(shard);
     crashCounts.forget(shard);
     flushes.forget(shard);
+    handovers.forget(shard);
     slowOpens.forget(shard);
     leases.forget(shard);
     resting.remove(shard);

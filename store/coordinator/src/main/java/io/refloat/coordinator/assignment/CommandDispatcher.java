@@ -64,6 +64,7 @@ final class CommandDispatcher {
   private final LeaseExpiries leases;
   private final SlowOpenPolicy slowOpens;
   private final WalSplitPlanner tails;
+  private final Handovers handovers;
 
   private final List<SentAhead> sentAhead = new ArrayList<>();
 
@@ -73,7 +74,11 @@ final class CommandDispatcher {
 
   /** A command as the core saw it. Nothing in it changes, so any thread may encode it. */
   private record Due(
-      PendingCommand.Need need, ShardState shard, boolean isNewOpen, Duration lease) {
+      PendingCommand.Need need,
+      ShardState shard,
+      boolean isNewOpen,
+      Duration lease,
+      boolean mayHandOver) {
     ShardCommand.Builder encode() {
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
@@ -84,7 +89,7 @@ final class CommandDispatcher {
                 : command.setInquiry(Inquiry.getDefaultInstance());
         case FLUSH -> command.setFlush(Flush.newBuilder().setRequest(need.flushRequest()));
         case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
-        case CLOSE -> command.setClose(Close.getDefaultInstance());
+        case CLOSE -> command.setClose(Close.newBuilder().setMayHandOver(mayHandOver));
         case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
       };
     }
@@ -95,7 +100,9 @@ final class CommandDispatcher {
       PendingCommands pending,
       LeaseExpiries leases,
       SlowOpenPolicy slowOpens,
-      WalSplitPlanner tails) {
+      WalSplitPlanner tails,
+      Handovers handovers) {
+    this.handovers = handovers;
     this.term = term;
     this.pending = pending;
     this.leases = leases;
@@ -199,7 +206,11 @@ final class CommandDispatcher {
     ShardState shard = state.shard(command.need.shard());
     boolean isNewOpen = command.isNewOpen();
     return new Due(
-        command.need, shard, isNewOpen, isNewOpen ? leases.remaining(shard) : Duration.ZERO);
+        command.need,
+        shard,
+        isNewOpen,
+        isNewOpen ? leases.remaining(shard) : Duration.ZERO,
+        handovers.isAllowed(state, shard));
   }
 
   /** All but the commands themselves. */

@@ -143,7 +143,7 @@ final class HeirPlanner {
     var earlierLogs = new TreeSet<IncarnationId>();
     for (ShardState shard : shards) {
       if (shard.goal() instanceof TargetState.Open && !shard.isQuarantined()) {
-        plain.put(shard.id(), shard.withOwnersLog(0));
+        plain.put(shard.id(), shard.withEditsIn(owner.incarnation(), 0));
         tables.add(shard.table());
         shard.contents().bequests().forEach(it -> earlierLogs.add(it.server()));
       }

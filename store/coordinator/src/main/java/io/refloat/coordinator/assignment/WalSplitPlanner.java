@@ -42,7 +42,7 @@ public final class WalSplitPlanner {
   io.refloat.protocol.control.DeadLog describe(ClusterState state, FencedWalState log) {
     IncarnationId dead = log.server();
     List<ServerState> splitters =
-        log.tailBytes() <= shortTailBytes ? List.of() : splittersOf(state, log);
+        log.tailBytes() <= shortTailBytes || log.isHandover() ? List.of() : splittersOf(state, log);
     var message = StateWire.deadLog(log, splitters).toBuilder();
     state
         .manifests()

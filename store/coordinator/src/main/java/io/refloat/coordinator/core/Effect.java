@@ -1,6 +1,7 @@
 package io.refloat.coordinator.core;
 
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.environment.ClusterVersion;
 import java.util.List;
@@ -22,6 +23,10 @@ public sealed interface Effect {
 
   /** Copies files to or from a backup, until its transfer is recorded as done or has ended. */
   record RunTransfer(long operation, TransferOrder order) implements Effect {}
+
+  /** Says that an operation will close these shards, and at once open their rows on that server. */
+  record ExpectHandover(long operation, List<ShardId> shards, IncarnationId next)
+      implements Effect {}
 
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}

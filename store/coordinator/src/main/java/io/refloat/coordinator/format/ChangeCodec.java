@@ -2,9 +2,11 @@ package io.refloat.coordinator.format;
 
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.procedure.Codec;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.control.StoredHandover;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -87,6 +89,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
           new ClusterChange.ShardsAdvanced(in.choice(ADVANCES), in.list(StateDecoder::shardId));
       case 63 -> new ClusterChange.ShardSplit(in.shardId(), in.key());
       case 64 -> new ClusterChange.ShardsMerged(in.shardId(), in.shardId());
+      case 68 -> handover(in.message(StoredHandover.parser()));
       case 67 -> new ClusterChange.FileMoved(in.shardId(), in.text(), in.locator());
       case 66 ->
           new ClusterChange.FilesChanged(
@@ -187,6 +190,14 @@ final class ChangeCodec implements Codec<ClusterChange> {
           out.number(61).server(server).list(shards, StateEncoder::shardId);
       case ClusterChange.ShardsAdvanced(var advance, var shards) ->
           out.number(62).choice(advance, ADVANCES).list(shards, StateEncoder::shardId);
+      case ClusterChange.ShardHandedOver(var shard, var edits) ->
+          out.number(68)
+              .bytes(
+                  StoredHandover.newBuilder()
+                      .setShardId(shard.value())
+                      .setEdits(edits)
+                      .build()
+                      .toByteArray());
       case ClusterChange.ShardSplit(var parent, var key) -> out.number(63).shardId(parent).key(key);
       case ClusterChange.ShardsMerged(var lower, var upper) ->
           out.number(64).shardId(lower).shardId(upper);
@@ -226,5 +237,9 @@ final class ChangeCodec implements Codec<ClusterChange> {
 
   private static List<SortedFileRef> files(StateDecoder in) {
     return in.list(_ -> new SortedFileRef(in.text(), in.number(), in.range(), in.locator()));
+  }
+
+  private static ClusterChange handover(StoredHandover stored) {
+    return new ClusterChange.ShardHandedOver(new ShardId(stored.getShardId()), stored.getEdits());
   }
 }

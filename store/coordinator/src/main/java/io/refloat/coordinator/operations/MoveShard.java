@@ -41,7 +41,7 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
     return Plan.<ClusterState, ClusterChange, Effect>begin()
         .step("check", this::check, Step::done)
         .step("note where it is", this::noteOrigin, Step::done)
-        .step("flush it", unlessArrived(ShardSteps::flush), this::reopenAtOrigin)
+        .step("flush it", unlessArrived(this::flush), this::reopenAtOrigin)
         .step("close it", unlessArrived(ShardSteps::close), this::reopenAtOrigin)
         .step("open it on the target", this::openOnTarget, this::closeUnlessAtOrigin)
         .commit("keep it there", step -> hasArrived(step) ? step.done() : targetFailed(step));
@@ -54,6 +54,10 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
   private Action<ClusterState, ClusterChange, Effect> unlessArrived(
       BiFunction<Step<ClusterState, ClusterChange, Effect>, List<ShardState>, Next> action) {
     return step -> hasArrived(step) ? step.done() : action.apply(step, List.of(shard(step)));
+  }
+
+  private Next flush(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
+    return ShardSteps.flush(step, shards, targetIn(step.state()));
   }
 
   private Next openOnTarget(Step<ClusterState, ClusterChange, Effect> step) {

@@ -18,8 +18,19 @@ import java.util.function.Predicate;
 final class ShardSteps {
   private ShardSteps() {}
 
-  /** Flushes while the shards serve, so that the close to come has little left to write. */
+  /** As below, for rows that stay on the first shard's server. */
   static Next flush(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
+    return flush(step, shards, shards.getFirst().server());
+  }
+
+  /**
+   * Flushes while the shards serve, so that the close has little left to hand over to {@code next}.
+   */
+  static Next flush(
+      Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards, IncarnationId next) {
+    step.send(
+        new Effect.ExpectHandover(
+            step.id().value(), shards.stream().map(ShardState::id).toList(), next));
     var flushed = new TargetState.Flushed(step.id().value());
     for (ShardState shard : shards) {
       if (!shard.goal().equals(flushed)) {

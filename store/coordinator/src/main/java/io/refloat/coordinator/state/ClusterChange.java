@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.storage.FencedLog.Span;
@@ -156,6 +157,12 @@ public sealed interface ClusterChange {
   record ShardsAssigned(IncarnationId server, List<ShardId> shards) implements OfShards {}
 
   record ShardsAdvanced(Advance advance, List<ShardId> shards) implements OfShards {}
+
+  /**
+   * Confirms a close, with the edits that are in no file. They become a dead log of their own,
+   * under an incarnation that no server has, and that log is kept in the state itself.
+   */
+  record ShardHandedOver(ShardId shard, ByteString edits) implements OfShards {}
 
   /** Replaces a shard at rest by two, which refer to all of its contents. */
   record ShardSplit(ShardId parent, RowKey key) implements OfShards {}

@@ -61,6 +61,7 @@ public record ClusterImage(
     contents().forEach(held -> held.paths().forEach(named::add));
     manifests.forEach(manifest -> manifest.paths().forEach(named::add));
     loads.forEach(load -> load.files().forEach(file -> named.add(file.path())));
+    deadLogs.stream().filter(FencedWalState::isHandover).forEach(it -> named.remove(it.path()));
     return named;
   }
 }

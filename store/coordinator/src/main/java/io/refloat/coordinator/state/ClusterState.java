@@ -48,6 +48,7 @@ public final class ClusterState {
   private long lastEpoch;
   private long lastIncarnation;
   private long lastRevision;
+  private long handoverBytes;
   private Waker waker = _ -> {};
   private Waker observer = _ -> {};
 
@@ -71,7 +72,7 @@ public final class ClusterState {
     version = image.version();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
-    image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
+    image.deadLogs().forEach(this::addDeadLog);
     image.tables().forEach(head -> add(new TableState(head)));
     image.shards().forEach(this::index);
     image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
@@ -214,6 +215,11 @@ public final class ClusterState {
   /** The log of a dead server, while some shard has a {@link UnflushedWalRef} in it. */
   public Optional<FencedWalState> deadLog(IncarnationId server) {
     return Optional.ofNullable(deadLogs.get(server));
+  }
+
+  /** The size of the edits that closed shards have handed over, and nobody has flushed yet. */
+  public long handoverBytes() {
+    return handoverBytes;
   }
 
   boolean hasLogWithHoles() {
@@ -377,7 +383,7 @@ public final class ClusterState {
 
   /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */
   void keep(FencedWalState log, int bequests) {
-    deadLogs.put(log.server(), log);
+    addDeadLog(log);
     files.add(log.path(), bequests);
     if (bequests == 0) {
       files.condemn(log.path());
@@ -399,10 +405,20 @@ public final class ClusterState {
     }
   }
 
+  private void addDeadLog(FencedWalState log) {
+    deadLogs.put(log.server(), log);
+    handoverBytes += log.isHandover() ? log.tailBytes() : 0;
+  }
+
   private void forgetDeadLog(IncarnationId server) {
-    deadLogs.remove(server);
-    manifests.release(server);
-    touched(server);
+    FencedWalState log = requireNonNull(deadLogs.remove(server));
+    if (log.isHandover()) {
+      handoverBytes -= log.tailBytes();
+      files.deleted(log.path());
+    } else {
+      manifests.release(server);
+      touched(server);
+    }
   }
 
   private void index(ShardState shard) {

@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,6 +30,11 @@ public record FencedWalState(
 
   public String path() {
     return StorageLayout.serverLog(server.value());
+  }
+
+  /** Whether it is the last edits of a shard that was closed, which are here and not in storage. */
+  public boolean isHandover() {
+    return tail.size() == 1 && InlineSpans.entryOf(tail.getFirst()).isPresent();
   }
 
   /** Whether heirs must bear with edits that are missing. */

@@ -84,7 +84,7 @@ record ServerChanges(ClusterState state) {
     for (int i = 0; i < orphans.size(); i++) {
       ShardState shard = state.shard(orphans.get(i));
       long bytes = Math.round(tailBytes * (change.weights().get(i) / allWeights));
-      state.update(shard.withOwnersLog(bytes).with(shard.assignment().recovered()));
+      state.update(shard.withEditsIn(log.server(), bytes).with(shard.assignment().recovered()));
     }
     put(recovery.bequeathed(tailBytes, change.micros()));
   }

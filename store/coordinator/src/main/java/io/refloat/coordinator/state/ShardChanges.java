@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ClusterChange.FilesChanged;
 import io.refloat.coordinator.state.ClusterChange.ShardSplit;
@@ -7,6 +8,7 @@ import io.refloat.coordinator.state.ClusterChange.ShardWanted;
 import io.refloat.coordinator.state.ClusterChange.ShardsAdvanced;
 import io.refloat.coordinator.state.ClusterChange.ShardsAssigned;
 import io.refloat.coordinator.state.ClusterChange.ShardsMerged;
+import io.refloat.storage.InlineSpans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,7 @@ record ShardChanges(ClusterState state) {
       case ShardsAssigned(var server, var ids) -> assign(server, ids);
       case ShardsAdvanced(var advance, var ids) ->
           ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
+      case ClusterChange.ShardHandedOver(var id, var edits) -> handOver(state.shard(id), edits);
       case ShardSplit(var parent, var key) -> split(atRest(parent), key);
       case ShardsMerged(var lower, var upper) -> merge(atRest(lower), atRest(upper));
       case ClusterChange.FileMoved(var id, var path, var locator) -> {
@@ -61,6 +64,12 @@ record ShardChanges(ClusterState state) {
       case CLEARED -> shard.with(shard.assignment().with(CrashCount.NONE));
       case LEASE_ENDED -> shard.with(shard.assignment().leaseEnded());
     };
+  }
+
+  private void handOver(ShardState shard, ByteString edits) {
+    IncarnationId log = state.nextIncarnation();
+    state.keep(new FencedWalState(log, List.of(InlineSpans.of(edits.toByteArray()))), 1);
+    state.update(shard.withEditsIn(log, edits.size()).with(shard.assignment().closed()));
   }
 
   private void split(ShardState parent, RowKey key) {

@@ -69,10 +69,10 @@ public record ShardState(
   }
 
   /** With a reference to what its owner has logged and not flushed, of about so many bytes. */
-  public ShardState withOwnersLog(long bytes) {
+  public ShardState withEditsIn(IncarnationId log, long bytes) {
     return with(
         contents.with(
-            new UnflushedWalRef(server(), epoch(), range, assignment.flushedThrough(), bytes)));
+            new UnflushedWalRef(log, epoch(), range, assignment.flushedThrough(), bytes)));
   }
 
   ShardState with(ShardContents other) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.world;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
@@ -12,11 +13,15 @@ import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.control.Stretch;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
+import io.refloat.storage.Locator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,16 +64,25 @@ final class HostedShard {
 
   private void inherit(Bequest bequest, DeadLog log) {
     String path = StorageLayout.serverLog(log.getIncarnation());
-    world.expect(world.fencedAt.containsKey(path), "a live log is being inherited");
+
     RowKeyRange bounds = bequest.hasRange() ? StateWire.range(bequest.getRange()) : range;
     for (Stretch stretch : log.getTailList()) {
-      world.read(path).stream()
-          .limit(stretch.getEndEntry())
-          .skip(stretch.getFirstEntry())
+      editsIn(stretch, path)
           .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(origin(), bounds))
           .filter(edit -> edit.counter() > bequest.getFlushedThrough())
           .forEach(unflushed::add);
     }
+  }
+
+  private Stream<Edit> editsIn(Stretch stretch, String log) {
+    var span = new Span(0, 1, 0, Locator.fromBytes(stretch.getLocator().toByteArray()));
+    Optional<List<Edit>> handedOver =
+        InlineSpans.entryOf(span).map(ByteString::copyFrom).map(world.handedOver::get);
+    if (handedOver.isPresent()) {
+      return handedOver.get().stream();
+    }
+    world.expect(world.fencedAt.containsKey(log), "a live log is being inherited");
+    return world.read(log).stream().limit(stretch.getEndEntry()).skip(stretch.getFirstEntry());
   }
 
   private long origin() {
@@ -120,16 +134,33 @@ final class HostedShard {
   }
 
   /** Edits that it only replayed are left in their bequests, as the contract allows. */
-  boolean close(boolean discard) {
+  boolean close(boolean discard, boolean mayHandOver) {
     serving = false;
     if (discard) {
       world.acknowledged.removeIf(edit -> edit.isIn(table, range));
       return true;
     }
     if (isRecorded() && unflushed.stream().anyMatch(edit -> edit.epoch() == opening.getEpoch())) {
-      beginFlush();
+      if (mayHandOver) {
+        beginHandover();
+      } else {
+        beginFlush();
+      }
     }
     return isRecorded();
+  }
+
+  /** The world keeps the edits, under a name that stands for their bytes. */
+  private void beginHandover() {
+    var name = ByteString.copyFromUtf8("the last edits of " + opening.getEpoch());
+    world.handedOver.put(name, List.copyOf(unflushed));
+    unflushed.clear();
+    unrecorded =
+        FileChange.newBuilder()
+            .setShardId(opening.getShardId())
+            .setEpoch(opening.getEpoch())
+            .setLastEdits(name)
+            .build();
   }
 
   private void beginFlush() {

@@ -191,7 +191,8 @@ public final class StandIn {
   private boolean close(ShardCommand command) {
     closedEpochs.add(command.getEpoch());
     HostedShard shard = byEpoch.get(command.getEpoch());
-    if (shard != null && !shard.close(command.getClose().getDiscard())) {
+    if (shard != null
+        && !shard.close(command.getClose().getDiscard(), command.getClose().getMayHandOver())) {
       return false;
     }
     byEpoch.remove(command.getEpoch());

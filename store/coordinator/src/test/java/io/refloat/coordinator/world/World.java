@@ -2,6 +2,7 @@ package io.refloat.coordinator.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardContents;
@@ -55,6 +56,7 @@ public final class World {
   /** The files and logs of servers, by path. */
   final TreeMap<String, List<Edit>> stored = new TreeMap<>();
 
+  final Map<ByteString, List<Edit>> handedOver = new HashMap<>();
   final Map<String, Long> fencedAt = new HashMap<>();
   final List<Edit> acknowledged = new ArrayList<>();
   final List<StandIn> servers = new ArrayList<>();

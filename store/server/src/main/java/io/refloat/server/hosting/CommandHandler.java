@@ -199,7 +199,7 @@ public final class CommandHandler {
       shards.remove(shard);
       return completedFuture(CommandOutcome.DONE);
     }
-    return shard.close(() -> shards.remove(shard));
+    return shard.close(command.getClose().getMayHandOver(), () -> shards.remove(shard));
   }
 
   private CompletableFuture<CommandOutcome> discard(ShardCommand command) {

@@ -77,6 +77,15 @@ public final class ControlWire {
     return encoded.build();
   }
 
+  static io.refloat.protocol.control.FileChange encodeHandover(
+      HostedShardId shard, Epoch epoch, ByteString edits) {
+    return io.refloat.protocol.control.FileChange.newBuilder()
+        .setShardId(shard.value())
+        .setEpoch(epoch.value())
+        .setLastEdits(edits)
+        .build();
+  }
+
   static io.refloat.protocol.control.FileChange encode(
       HostedShardId shard, Epoch epoch, long number, FileChange change) {
     return io.refloat.protocol.control.FileChange.newBuilder()

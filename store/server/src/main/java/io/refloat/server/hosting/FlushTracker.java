@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.server.wal.WalPosition;
@@ -8,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +169,20 @@ public final class FlushTracker {
   synchronized void written(Report report) {
     reports.add(report);
     written = written.raisedTo(report.watermark());
+  }
+
+  /** Every edit that is in no recorded file, if {@code recent} has them all. */
+  synchronized Optional<ByteString> unrecordedAmong(RecentEdits recent) {
+    return recent.between(recorded.counter(), backlog.lastCounter());
+  }
+
+  /** The coordinator has recorded those edits themselves, and no more will come. */
+  void handedOver() {
+    synchronized (this) {
+      recorded = recorded.raisedTo(new FlushWatermark(backlog.lastCounter(), false));
+      saved = saved.raisedTo(recorded);
+    }
+    releaseWaits();
   }
 
   void recorded(Report report) {

@@ -1,6 +1,8 @@
 package io.refloat.server.hosting;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.shard.Edit;
 import io.refloat.shard.FileChange;
@@ -10,6 +12,7 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * OPENING ──► SERVING ──► CLOSING ──► GONE      (and from each straight to GONE)
  * </pre>
  *
- * A closing shard still answers reads, since nobody else may open it until it is gone.
+ * A closing shard still answers reads, since nobody else may open it until it is gone or handed
+ * over.
  */
 public final class HostedShard {
   private enum Phase {
@@ -34,6 +38,9 @@ public final class HostedShard {
     CLOSING,
     GONE
   }
+
+  /** A close follows its flush at once, but in a merge the other shard may take longer. */
+  private static final Duration CLOSE_AWAITED = Timeouts.DEFAULT.silence();
 
   private final Supplier<Schema> schema;
   private final HostingContext host;
@@ -50,6 +57,8 @@ public final class HostedShard {
   private volatile Phase phase = Phase.OPENING;
   private volatile @Nullable Shard loaded;
   private volatile @Nullable KeySample keySample;
+  private volatile @Nullable RecentEdits recentEdits;
+  private volatile boolean isHandedOver;
   private boolean hasServed;
   private @Nullable Requested lastFlush;
   private @Nullable Requested lastCompaction;
@@ -101,6 +110,11 @@ public final class HostedShard {
   /** The shard, if it is in memory, whether it serves yet or not. */
   public @Nullable Shard loaded() {
     return loaded;
+  }
+
+  /** Whether it must answer nothing, since its next owner may serve. It can still be flushed. */
+  public boolean isHandedOver() {
+    return isHandedOver;
   }
 
   public boolean isOpening() {
@@ -242,13 +256,20 @@ public final class HostedShard {
       return CompletableFuture.completedFuture(new CommandOutcome.Failed("the shard is not open"));
     }
     if (lastFlush == null || lastFlush.request() != request) {
+      var copy = new RecentEdits();
+      recentEdits = copy; // first, so that each edit is in the copy or in the flush
       CompletableFuture<CommandOutcome> done =
           ledger.whenRecorded(true).thenApply(_ -> CommandOutcome.DONE);
       done.thenRun(host.flushesObeyed()::incrementAndGet);
+      done.thenRun(() -> host.lifetime().environment().after(CLOSE_AWAITED, () -> forget(copy)));
       lastFlush = new Requested(request, done);
       host.flushWanted().raise();
     }
     return lastFlush.result();
+  }
+
+  private synchronized void forget(RecentEdits copy) {
+    recentEdits = copy.equals(recentEdits) ? null : recentEdits;
   }
 
   synchronized CompletableFuture<CommandOutcome> requestCompaction(long request) {
@@ -283,19 +304,23 @@ public final class HostedShard {
 
   /**
    * Closes a shard that has served. That is done, just after {@code whenClean} has run, only if
-   * every edit of the epoch is in a recorded file.
+   * every edit of the epoch is in a recorded file, or in a recorded handover.
    */
-  synchronized CompletableFuture<CommandOutcome> close(Runnable whenClean) {
+  synchronized CompletableFuture<CommandOutcome> close(boolean mayHandOver, Runnable whenClean) {
     Shard shard = loaded;
     if (phase == Phase.SERVING && shard != null) {
       phase = Phase.CLOSING;
-      host.lifetime().start("close-shard", () -> drain(shard, whenClean));
+      host.lifetime().start("close-shard", () -> drain(shard, mayHandOver, whenClean));
     }
     return closed;
   }
 
-  private void drain(Shard shard, Runnable whenClean) {
+  private void drain(Shard shard, boolean mayHandOver, Runnable whenClean) {
     shard.stopWrites();
+    RecentEdits copy = mayHandOver ? recentEdits : null;
+    if (copy != null) {
+      ledger.unrecordedAmong(copy).ifPresent(this::handOver);
+    }
     host.log().commit(); // so that its last edits do not wait for the beat
     ledger
         .whenRecorded(false)
@@ -305,7 +330,25 @@ public final class HostedShard {
               whenClean.run();
               closed.complete(CommandOutcome.DONE);
             });
-    host.flushWanted().raise();
+    if (!isHandedOver) {
+      host.flushWanted().raise();
+    }
+  }
+
+  /** Until it is recorded the edits stay in the log, and routine flushes go on. */
+  private void handOver(ByteString edits) {
+    isHandedOver = true;
+    host.reports()
+        .report(
+            ControlWire.encodeHandover(id(), epoch(), edits),
+            isRecorded -> {
+              if (isRecorded) {
+                stopServing("the epoch has been closed");
+                ledger.handedOver();
+              } else {
+                host.lifetime().end("the coordinator has declared it dead");
+              }
+            });
   }
 
   /** Drops the shard at once, with whatever it has not flushed. Never blocks. */
@@ -382,6 +425,10 @@ public final class HostedShard {
     public void log(Edit edit) {
       // In this order, so that whoever finds the edit in the log also finds it in the ledger.
       ledger.logging(edit, host.log().end());
+      RecentEdits copy = recentEdits;
+      if (copy != null) {
+        copy.add(edit);
+      }
       host.log().add(edit);
     }
 

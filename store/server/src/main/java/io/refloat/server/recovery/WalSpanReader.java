@@ -3,6 +3,7 @@ package io.refloat.server.recovery;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
@@ -10,6 +11,7 @@ import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads exactly the entries asked for, or fails. Trouble is never taken for the end of the log. */
@@ -36,6 +38,11 @@ final class WalSpanReader {
   /** Gives each entry to {@code consumer} once, in order. */
   void forEach(Consumer<byte[]> consumer) throws InterruptedException {
     if (next == span.end()) {
+      return;
+    }
+    Optional<byte[]> handedOver = InlineSpans.entryOf(span);
+    if (handedOver.isPresent()) {
+      consumer.accept(handedOver.get());
       return;
     }
     try (LogReader reader = storage.readSpan(log, span)) {

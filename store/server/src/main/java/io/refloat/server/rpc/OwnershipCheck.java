@@ -40,7 +40,7 @@ sealed interface OwnershipCheck {
       return new Elsewhere(RequestRefusals.NOT_HERE);
     }
     Shard shard = hosted.serving();
-    if (shard == null) {
+    if (shard == null || hosted.isHandedOver()) {
       return new Elsewhere(hosted.isOpening() ? RequestRefusals.OPENING : RequestRefusals.NOT_HERE);
     }
     if (!hosted.range().contains(key)) {

@@ -10,6 +10,7 @@ package io.refloat.drill.simulated;
  * @param deathsInRounds as the file of a round was being committed, or its manifest reported
  * @param deathsInLoads as an heir was reading a dead server's log or runs, to open its shards
  * @param quickVerdicts the times that a coordinator told servers of a lost rack or machine
+ * @param handovers the shards that were closed with no last flush
  */
 public record Reached(
     long recoveriesFromRuns,
@@ -17,8 +18,9 @@ public record Reached(
     long recoveriesThroughSplitters,
     long deathsInRounds,
     long deathsInLoads,
-    long quickVerdicts) {
-  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0, 0);
+    long quickVerdicts,
+    long handovers) {
+  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0, 0, 0);
 
   Reached plus(Reached other) {
     return new Reached(
@@ -27,6 +29,7 @@ public record Reached(
         recoveriesThroughSplitters + other.recoveriesThroughSplitters,
         deathsInRounds + other.deathsInRounds,
         deathsInLoads + other.deathsInLoads,
-        quickVerdicts + other.quickVerdicts);
+        quickVerdicts + other.quickVerdicts,
+        handovers + other.handovers);
   }
 }

@@ -45,7 +45,10 @@ final class Stalker {
   }
 
   Reached reached() {
-    return store.wiretap.recoveries().plus(new Reached(0, 0, 0, deathsInRounds, deathsInLoads, 0));
+    return store
+        .wiretap
+        .recoveries()
+        .plus(new Reached(0, 0, 0, deathsInRounds, deathsInLoads, 0, 0));
   }
 
   private boolean strikesAt(Member<?> server, Faults.Call call, String name) {

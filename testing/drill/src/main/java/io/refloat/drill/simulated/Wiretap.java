@@ -21,6 +21,9 @@ import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
+import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
@@ -46,6 +49,7 @@ final class Wiretap {
   private final Map<String, Order> lastOrderToInherit = new HashMap<>();
   private final Map<Long, CommandRequest> opensByEpoch = new HashMap<>();
   private final Set<SilenceReport> quickVerdicts = new HashSet<>();
+  private final Set<Long> handovers = new HashSet<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
@@ -68,7 +72,8 @@ final class Wiretap {
         recoveredThroughSplitters.size(),
         0,
         0,
-        quickVerdicts.size());
+        quickVerdicts.size(),
+        handovers.size());
   }
 
   /** Whether the server has yet to answer an order to open shards that have bequests. */
@@ -132,7 +137,20 @@ final class Wiretap {
         logs.addAll(opensByEpoch.getOrDefault(command.getEpoch(), order).getDeadLogsList());
       }
     }
+    for (DeadLog log : List.copyOf(logs)) {
+      if (isHandover(log)) {
+        handovers.add(log.getIncarnation());
+        logs.remove(log);
+      }
+    }
     return order.toBuilder().clearDeadLogs().addAllDeadLogs(logs).build();
+  }
+
+  /** Such a log has its edits in place of a locator. It is no recovery's. */
+  private static boolean isHandover(DeadLog log) {
+    return log.getTailList().stream()
+        .map(it -> new Span(0, 1, it.getBytes(), Locator.fromBytes(it.getLocator().toByteArray())))
+        .anyMatch(it -> InlineSpans.entryOf(it).isPresent());
   }
 
   private void noteSent(String from, Address to, Object request, CompletableFuture<?> reply) {
