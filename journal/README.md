@@ -53,6 +53,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The coordinator under 600 and 2,000 servers](coordinator-at-scale.md)
 - [Opens that take long: what the coordinator sends, and when it gives up](coordinator-slow-opens.md)
 - [Opens that were getting on were begun again and again](bug-opens-were-begun-again-and-again.md)
+- [Reassigning a rack: log first, apply afterwards](reassigning-a-rack.md)
 - [A burst of splits: admitting operations](coordinator-admission.md)
 - [Tables take turns in the admission of operations](tables-take-turns.md)
 - [The balancer: counts first, and load that lasts](balancer.md)

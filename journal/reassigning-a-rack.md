@@ -1,0 +1,1 @@
+# Reassigning a rack: log first, apply afterwards
