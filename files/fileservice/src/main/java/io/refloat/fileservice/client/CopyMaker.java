@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.protocol.files.FetchReply;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.OpenSegment.Grant;
@@ -62,18 +63,25 @@ final class CopyMaker {
     int wanted = forSeal ? CopyPlacement.MIN_COPIES : CopyPlacement.COPIES;
     var all = new ArrayList<>(holders);
     var tried = new HashSet<FileNodeInfo>();
+    var fetches = new CompletionQueue<FileNodeInfo, FetchReply>(environment);
+    Duration slowest = Duration.ofMillis(length * 1_000 / SLOWEST_FETCH_BYTES_PER_SECOND);
     while (all.size() < wanted || !isDurable(all)) {
       boolean desperate = !isDurable(all);
-      Optional<FileNodeInfo> target =
-          placement.next(
-              all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)));
-      if (target.isEmpty() || (desperate && !helps(target.get(), all))) {
+      placement
+          .next(all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)))
+          .filter(target -> !desperate || helps(target, all))
+          .filter(tried::add)
+          .ifPresent(target -> fetches.expect(target, fetch(target, segment, length, all, forSeal)));
+      if (fetches.isExhausted()) {
         break;
       }
-      tried.add(target.get());
-      if (fetch(target.get(), segment, length, all, forSeal)) {
-        all.add(target.get());
-      }
+      // A node whose disk hangs still answers the ping, so a seal asks another one beside it.
+      Optional<Answer<FileNodeInfo, FetchReply>> answer =
+          forSeal
+              ? fetches.next(nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY).plus(slowest))
+              : Optional.of(fetches.next());
+      answer.filter(it -> it.reply() != null).map(Answer::from).ifPresent(all::add);
+      answer.filter(it -> it.reply() == null).map(Answer::from).ifPresent(nodes.health()::suspect);
     }
     if (!isDurable(all)) {
       throw new StorageException(
@@ -100,7 +108,7 @@ final class CopyMaker {
     }
   }
 
-  private boolean fetch(
+  private CompletableFuture<FetchReply> fetch(
       FileNodeInfo target,
       SegmentId segment,
       long length,
@@ -119,20 +127,9 @@ final class CopyMaker {
                 Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
     // A fetch may rightly take long, so first make sure that anyone is there.
     Duration timeout = nodes.timeouts().call().plusSeconds(length / SLOWEST_FETCH_BYTES_PER_SECOND);
-    return succeeds(
-            target, nodes.ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY)))
-        && succeeds(
-            target, nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
-  }
-
-  private <R> boolean succeeds(FileNodeInfo node, CompletableFuture<R> call) {
-    var answers = new CompletionQueue<FileNodeInfo, R>(environment);
-    answers.expect(node, call);
-    boolean succeeded = answers.next().reply() != null;
-    if (!succeeded) {
-      nodes.health().suspect(node);
-    }
-    return succeeded;
+    return nodes
+        .ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY))
+        .thenCompose(_ -> nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
   }
 
   private record Ask(FileNodeInfo node, int repeat) {}

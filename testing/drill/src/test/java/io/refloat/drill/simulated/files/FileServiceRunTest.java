@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.WaitTimes;
@@ -21,6 +22,12 @@ class FileServiceRunTest {
     assertThat(run(seed).acknowledgedWrites()).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, OLDEST", "1, OLDEST", "2, OLDEST", "3, RISING", "4, RISING", "5, RISING"})
+  void soTheyDoBeforeAndDuringAnUpgrade(long seed, FileServiceRun.Versions versions) throws IOException {
+    assertThat(run(seed, versions).acknowledgedWrites()).isPositive();
+  }
+
   @Test
   void oneSeedRepeatsARunExactly() throws IOException {
     assertThat(run(101)).isEqualTo(run(101));
@@ -35,7 +42,10 @@ class FileServiceRunTest {
   }
 
   private static FileServiceRun.Result run(long seed) throws IOException {
-    return FileServiceRun.of(
-        seed, FileServiceRun.Versions.NEWEST, new WaitTimes(), new WaitTimes());
+    return run(seed, FileServiceRun.Versions.NEWEST);
+  }
+
+  private static FileServiceRun.Result run(long seed, FileServiceRun.Versions versions) throws IOException {
+    return FileServiceRun.of(seed, versions, new WaitTimes(), new WaitTimes());
   }
 }
