@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.FencePreparer;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
@@ -122,8 +123,7 @@ public final class Coordinator implements AutoCloseable {
             runner,
             identity,
             known,
-            topology,
-            seekers,
+            topology, new FencePreparer(storage, topology, environment, settings.timeouts()), seekers,
             starvation,
             environment,
             network,

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.environment.ClusterVersion;
@@ -38,7 +39,8 @@ final class FailoverMonitor implements AutoCloseable {
   private final CoordinatorIdentity own;
   private final KnownCoordinators known;
   private final ClusterTopology topology;
-  private final LocateWaiters seekers;
+  private final FencePreparer fences;
+ private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final Environment environment;
   private final Network network;
@@ -61,7 +63,7 @@ final class FailoverMonitor implements AutoCloseable {
       CoordinatorIdentity own,
       KnownCoordinators known,
       ClusterTopology topology,
-      LocateWaiters seekers,
+      FencePreparer fences, LocateWaiters seekers,
       PauseMonitor starvation,
       Environment environment,
       Network network,
@@ -71,7 +73,8 @@ final class FailoverMonitor implements AutoCloseable {
     this.known = known;
     this.topology = topology;
     this.rivalsTurn = timeouts.takeover().dividedBy(3);
-    this.seekers = seekers;
+    this.fences = fences;
+ this.seekers = seekers;
     this.starvation = starvation;
     this.environment = environment;
     this.network = network;
@@ -89,7 +92,11 @@ final class FailoverMonitor implements AutoCloseable {
   void heardOf(SilentNodes silent) {
     lost = silent.lost();
     RunnerStatus status = runner.status();
-    if (status.active() || !lost.contains(status.activeName())) {
+    if (status.active()) {
+      fences.prepareForServersAt(silent.suspected());
+      return;
+    }
+    if (!silent.suspected().contains(status.activeName())) {
       return;
     }
     long rank =
@@ -97,13 +104,19 @@ final class FailoverMonitor implements AutoCloseable {
             .map(it -> it.address().toString())
             .filter(it -> !silent.suspected().contains(it) && it.compareTo(own.getAddress()) < 0)
             .count();
-    environment.after(
-        rivalsTurn.multipliedBy(rank),
-        () -> {
-          if (lost.contains(status.activeName())) {
-            runner.takeOverFrom(status.generation());
-          }
-        });
+    if (rank == 0) {
+      fences.prepare(runner.logOf(status.generation()));
+      fences.prepareForServersAt(silent.suspected());
+    }
+    if (lost.contains(status.activeName())) {
+      environment.after(
+          rivalsTurn.multipliedBy(rank),
+          () -> {
+            if (lost.contains(status.activeName())) {
+              runner.takeOverFrom(status.generation());
+            }
+          });
+    }
   }
 
   private void lookLater() {

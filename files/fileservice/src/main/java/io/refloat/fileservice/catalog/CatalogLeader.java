@@ -152,14 +152,14 @@ final class CatalogLeader implements AutoCloseable {
   EndLogsReply endLogs(EndLogsRequest request)
       throws InterruptedException, ExecutionException, TimeoutException {
     var reply = (EndLogsReply) write(Command.newBuilder().setEndLogs(request));
-    if (!acknowledged.mayLag()) {
-      return reply;
-    }
-    var warned = reply.toBuilder();
-    warned.getEntriesBuilderList().stream()
-        .filter(EntryReply.Builder::hasLog)
-        .forEach(entry -> entry.getLogBuilder().setLengthsMayLag(true));
-    return warned.build();
+    return EndLogsReply.newBuilder().addAllEntries(reply.getEntriesList().stream().map(this::forSealer).toList()).build();
+  }
+
+  /** Says of a log whether its recorded lengths may be behind what other nodes know. */
+  EntryReply forSealer(EntryReply entry) {
+    return entry.hasLog() && acknowledged.mayLag()
+        ? entry.toBuilder().setLog(entry.getLog().toBuilder().setLengthsMayLag(true)).build()
+        : entry;
   }
 
   NodesReply nodes(NodesRequest request, Duration wait)

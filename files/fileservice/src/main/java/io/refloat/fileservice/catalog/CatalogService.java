@@ -90,7 +90,7 @@ public final class CatalogService {
         (leader, request) -> leader.nodes(request, waitOf(request.getWaitMillis())));
 
     read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
-    read(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
+    add(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
     read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
     add(
         routes,
@@ -228,15 +228,16 @@ public final class CatalogService {
     return CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(request.getPath())));
   }
 
-  private static LookupFilesReply lookupFiles(CatalogState state, LookupFilesRequest request) {
+  private static LookupFilesReply lookupFiles(CatalogLeader leader, LookupFilesRequest request) throws InterruptedException, ExecutionException, TimeoutException {
     if (request.getPathsCount() > MAX_LISTED) {
       throw new IllegalArgumentException(
           "at most " + MAX_LISTED + " names are looked up at a time");
     }
-    var reply = LookupFilesReply.newBuilder();
+    CatalogState state = leader.confirmedState();
+ var reply = LookupFilesReply.newBuilder();
     for (String path : request.getPathsList()) {
       EntryReply entry = CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(path)));
-      reply.addEntries(entry.hasFile() ? entry : CatalogWire.replyWith(null));
+      reply.addEntries(entry.hasFile() || request.getLogsToo() ? leader.forSealer(entry) : CatalogWire.replyWith(null));
     }
     return reply.build();
   }

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
@@ -38,12 +39,19 @@ final class FenceCalls {
   private final NodeDirectory nodes;
   private final NamespaceClient names;
   private final RequestBatcher<EndLogsRequest.Part, EntryReply> commands;
-  private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
+  private final RequestBatcher<String, EntryReply> lookups;
+ private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
       new ConcurrentHashMap<>();
 
   FenceCalls(NodeDirectory nodes, NamespaceClient names) {
     this.nodes = nodes;
     this.names = names;
+    this.lookups =
+        new RequestBatcher<>(
+            nodes.environment(),
+            RequestBatcher.Gathering.BRIEFLY,
+            LOGS_PER_COMMAND,
+            paths -> names.call(CatalogGrpc.getLookupFilesMethod(), LookupFilesRequest.newBuilder().addAllPaths(paths).setLogsToo(true).build()).getEntriesList());
     this.commands =
         new RequestBatcher<>(
             nodes.environment(),
@@ -77,6 +85,13 @@ final class FenceCalls {
     }
     NamespaceClient.check(path, reply.getOutcome());
     return reply.getLog();
+  }
+
+  /** Empty if there is no such log, and before cluster version 7. */
+  Optional<Log> lookUp(StoragePath path) {
+    return nodes.allows(ClusterVersion.V7)
+        ? Optional.of(await(lookups.begin(path.name()))).filter(EntryReply::hasLog).map(EntryReply::getLog)
+        : Optional.empty();
   }
 
   /** Records seals. Returns the log with whichever seals came first; empty if it is gone. */
@@ -124,8 +139,12 @@ final class FenceCalls {
   }
 
   private EntryReply inBatch(EndLogsRequest.Part.Builder part) {
+    return await(commands.begin(part.build()));
+  }
+
+  private static EntryReply await(CompletableFuture<EntryReply> reply) {
     try {
-      return commands.begin(part.build()).get();
+      return reply.get();
     } catch (ExecutionException e) {
       throw new StorageException(
           Reason.UNAVAILABLE,

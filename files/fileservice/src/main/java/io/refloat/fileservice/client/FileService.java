@@ -196,6 +196,17 @@ public final class FileService implements SharedStorage {
     return retries.call(() -> fenceOnce(path, true)).toFencedLog();
   }
 
+  /** With every segment sealed, the mark is all that is left to do. */
+  @Override
+  public List<FencedLog.Span> prepareFence(StoragePath path) {
+    return fences
+        .lookUp(path)
+        .map(log -> new SegmentChain(path, log))
+        .flatMap(chain -> sealer.seal(chain, chain.open()))
+        .map(chain -> chain.sealedPart().spans())
+        .orElse(List.of());
+  }
+
   /**
    * Seals some open segments of a log without fencing it, so that they can be repaired. A writer
    * that is still alive moves on to another segment.

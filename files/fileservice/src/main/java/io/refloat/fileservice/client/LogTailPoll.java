@@ -80,7 +80,7 @@ final class LogTailPoll {
     // The copies hold their answers for as long as each other, which says nothing of their speed.
     Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
     boolean heard = false;
-    while (true) {
+    while (!heard || !answers.awaited().stream().map(Asked::node).allMatch(nodes::isSilent)) {
       Optional<Answer<Asked, FollowReply>> answer =
           answers.next(heard ? forStragglers : outlasted ? wait : timeout());
       if (answer.isEmpty()) {

@@ -71,17 +71,22 @@ final class SegmentAllocator {
 
   /**
    * Makes the first spares on the calling thread, if it can, and goes on in the background. A log
-   * that a recovery may be waiting for gets only its first segment. Any other gets all, so that it
+   * that a recovery may be waiting for gets none, since its maker has fences to make meanwhile. Any other gets all, so that it
    * can leave a rack without the catalog from its first append on.
    */
   void start() {
     if (nodes.hasHint()) {
-      attempt(() -> register(inUse(make(spares.need().orElseThrow()))));
-      work.raise();
+      environment.start("allocator of " + owner, this::runFromFirstSegment);
     } else {
       attempt(this::runRound);
+      environment.start("allocator of " + owner, this::run);
     }
-    environment.start("keeper of " + owner, this::run);
+  }
+
+  private void runFromFirstSegment() {
+    attempt(() -> register(inUse(make(spares.need().orElseThrow()))));
+    work.raise();
+    run();
   }
 
   /** A spare has been taken, or a node has come under suspicion. */

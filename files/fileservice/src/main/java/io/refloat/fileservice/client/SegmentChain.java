@@ -56,12 +56,17 @@ record SegmentChain(StoragePath path, Log log) {
    * What a final chain holds. A gap cannot come of any fault in the model, and is {@code CORRUPT}.
    */
   FencedLog toFencedLog() {
-    FencedLog all = withGaps(log.getFirst(), it -> List.of(framesOf(it)));
+    FencedLog all = sealedPart();
     long end = all.firstMissingFrom(all.first());
     if (end < all.end()) {
       throw new StorageException(Reason.CORRUPT, ref() + " lacks the entries from " + end + " on");
     }
     return all;
+  }
+
+  /** What the sealed segments hold. Those that are open may leave gaps. */
+  FencedLog sealedPart() {
+    return withGaps(log.getFirst(), it -> List.of(framesOf(it)));
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.refloat.coordinator.detection;
 
+import java.util.Set;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.StoragePath;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.LocateReply;
@@ -18,7 +21,8 @@ public final class ClusterTopology {
   private final SharedStorage storage;
   private final Supplier<List<CoordinatorStatus>> heard;
   private volatile List<WatchedNode> servers = List.of();
-  private volatile Supplier<List<WatchedNode>> coordinators = List::of;
+  private volatile List<NodePlace> serverPlaces = List.of();
+ private volatile Supplier<List<WatchedNode>> coordinators = List::of;
 
   /** It is given the coordinators that this process has {@code heard} from. */
   public ClusterTopology(SharedStorage storage, Supplier<List<CoordinatorStatus>> heard) {
@@ -29,23 +33,28 @@ public final class ClusterTopology {
   /** For the active coordinator, when servers have joined or died. */
   public void follow(ClusterState state) {
     coordinators = this::answeringCoordinators;
-    servers =
+    setServers(
         state.servers().latest().stream()
             .filter(it -> !it.isDead())
-            .map(it -> new WatchedNode(it.address(), it.rack(), false))
-            .toList();
+            .map(it -> placeOf(it.address(), it.rack()).setIncarnation(it.incarnation().value()).build())
+            .toList());
   }
 
   /** For a standby, with what {@link #describeIn} wrote. */
   public void follow(LocateReply fromActive) {
     List<WatchedNode> listed = decode(fromActive.getCoordinatorsList());
     coordinators = () -> listed;
-    servers = decode(fromActive.getServersList());
+    setServers(fromActive.getServersList());
+  }
+
+  private void setServers(List<NodePlace> places) {
+    serverPlaces = places;
+    servers = decode(places);
   }
 
   public LocateReply describeIn(LocateReply.Builder toStandby) {
     return toStandby
-        .addAllServers(encode(servers))
+        .addAllServers(serverPlaces)
         .addAllCoordinators(encode(coordinators()))
         .build();
   }
@@ -56,6 +65,14 @@ public final class ClusterTopology {
 
   List<WatchedNode> servers() {
     return servers;
+  }
+
+  /** The write-ahead logs of the servers at those addresses. */
+  List<StoragePath> logsAt(Set<String> addresses) {
+    return serverPlaces.stream()
+        .filter(it -> it.getIncarnation() != 0 && addresses.contains(it.getAddress()))
+        .map(it -> new StoragePath(StorageLayout.serverLog(it.getIncarnation())))
+        .toList();
   }
 
   public List<WatchedNode> all() {
@@ -94,9 +111,11 @@ public final class ClusterTopology {
 
   private static List<NodePlace> encode(List<WatchedNode> nodes) {
     return nodes.stream()
-        .map(it -> NodePlace.newBuilder().setAddress(it.address().toString()).setRack(it.rack()))
-        .map(NodePlace.Builder::build)
-        .toList();
+        .map(it -> placeOf(it.address(), it.rack()).build()).toList();
+  }
+
+  private static NodePlace.Builder placeOf(Address address, String rack) {
+    return NodePlace.newBuilder().setAddress(address.toString()).setRack(rack);
   }
 
   private static List<WatchedNode> decode(List<NodePlace> places) {

@@ -107,12 +107,14 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   /** Fences every log before that of {@code successor}, and reads each to its end. */
   public void finishBefore(long successor) {
     long fenced = 0;
+ long end = -1;
     while (generation < successor) {
       if (gap == null && fenced < generation) {
-        fence();
+        end = fence();
         fenced = generation;
       }
-      if (read(FENCED_READ_WAIT) == Found.END) {
+      boolean hasAll = gap == null && fenced == generation && nextEntry() == end;
+      if (hasAll || read(FENCED_READ_WAIT) == Found.END) {
         nextLog();
       }
     }
@@ -126,7 +128,8 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     }
   }
 
-  private void fence() {
+  /** Returns where the log ends, or -1 if it cannot be read that far. */
+ private long fence() {
     try {
       long end = archive.storage().fenceExistingLog(path()).end();
       if (end < nextEntry()) {
@@ -134,8 +137,10 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
       }
       // A reader of the live log might take a while to notice the fence.
       close();
-    } catch (RuntimeException e) {
-      noteGap(e);
+ return end;
+ } catch (RuntimeException e) {
+ noteGap(e);
+ return -1;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.procedure.runner;
 
+import io.refloat.storage.StoragePath;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Domain;
 import io.refloat.procedure.Engine;
@@ -103,6 +104,11 @@ public final class Runner<S, C, E> implements AutoCloseable {
    */
   public void takeOverFrom(long generation) {
     standby.hurry(generation);
+  }
+
+  /** Where a generation's entries are. */
+  public StoragePath logOf(long generation) {
+    return context.archive().layout().log(generation);
   }
 
   /**

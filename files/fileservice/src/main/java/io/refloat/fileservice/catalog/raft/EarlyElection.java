@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.raft;
 
+import java.util.Optional;
 import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.protocol.Address;
 import java.time.Duration;
@@ -61,10 +62,25 @@ final class EarlyElection {
    * Whether the leader has left our call unanswered for a turn, so that another may have our vote.
    */
   boolean hasGivenUpOnLeader() {
+    return leaderGivenUp().isPresent();
+  }
+
+  Optional<Address> leaderGivenUp() {
+    return Optional.ofNullable(doubt.get())
+        .filter(now -> holds(now) && !untilGivenUp(now).isPositive())
+        .map(Doubt::leader);
+  }
+
+  /** Returns once the leader has had its turn to answer. */
+  void awaitEndOfDoubt() throws InterruptedException {
     Doubt now = doubt.get();
-    return now != null
-        && holds(now)
-        && peers.environment().since(now.sinceNanos).compareTo(turn()) >= 0;
+    if (now != null && untilGivenUp(now) instanceof Duration left && left.isPositive()) {
+      peers.environment().sleep(left);
+    }
+  }
+
+  private Duration untilGivenUp(Doubt now) {
+    return turn().minus(peers.environment().since(now.sinceNanos));
   }
 
   /**

@@ -62,11 +62,14 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     return TermReply.newBuilder().setTerm(member.term()).build();
   }
 
-  private RaftMessage requestVote(RaftMessage message) throws IOException {
+  private RaftMessage requestVote(RaftMessage message) throws IOException, InterruptedException {
     var request = RequestVoteRequestProto.parseFrom(contentOf(message));
     peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
     RatisInstance voter = member.joined();
-    byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
+    if (message.getEarly() && request.getPreVote()) {
+ voter.checkOnLeader();
+ }
+ byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
     return wrap(vote).toBuilder().setNonce(voter.nonce()).build();
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.raft;
 
+import java.util.Optional;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.RaftMessage;
 import java.io.IOException;
@@ -36,9 +37,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private final RaftPeers peers;
   private final Consumer<Exception> onLogFailure;
-  private final Candidacy candidacy = new Candidacy();
+  private final EarlyElection early;
+ private final Candidacy candidacy = new Candidacy();
 
-  RaftTransport(RaftPeers peers, Consumer<Exception> onLogFailure) {
+  RaftTransport(RaftPeers peers, EarlyElection early, Consumer<Exception> onLogFailure) {
+ this.early = early;
     this.peers = peers;
     this.onLogFailure = onLogFailure;
   }
@@ -81,12 +84,17 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     Address to = RaftNames.receiverOf(request.getServerRequest());
+    Optional<Address> silent = early.leaderGivenUp();
+    if (silent.equals(Optional.of(to))) {
+      // Or else a vote that is lost among the others would last for the whole election timeout.
+      throw new IOException(to + " has fallen silent");
+    }
     long nonce =
         request.getPreVote() ? VoteNonce.NONE : candidacy.nonceFor(to, request.getCandidateTerm());
     // Also a reply that comes after Ratis has stopped waiting is of use to the next election.
     CompletableFuture<RaftMessage> reply =
         peers
-            .requestVote(to, request, nonce)
+            .requestVote(to, request, nonce, silent.isPresent())
             .thenApply(
                 message -> {
                   candidacy.heard(to, message.getNonce());

@@ -82,19 +82,20 @@ final class RatisInstance implements AutoCloseable {
     this.failure = failure;
     this.nonce = new VoteNonce(peers.environment().secureRandom());
     this.syncedTerm = new AtomicLong(disk.standing().last().term());
-    this.server =
+    this.early = new EarlyElection(peers, this::term, this::stand);
+ this.server =
         RaftServer.newBuilder()
             .setServerId(RaftNames.idOf(peers.self()))
             .setGroup(RaftGroup.valueOf(RaftNames.GROUP, RaftNames.peersOf(firstMembers)))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
             .setProperties(RaftTuning.of(folder, members.size(), snapshotEvery))
-            .setParameters(new RaftTransport(peers, failure::report).asParameters())
+            .setParameters(new RaftTransport(peers, early, failure::report).asParameters())
             .setThreadGroup(new RatisThreads(failure::report))
             .build();
     try {
       this.division = server.getDivision(RaftNames.GROUP);
-      this.early = new EarlyElection(peers, this::term, () -> RaftTuning.standNow(division));
+      
       RaftTuning.standAgainSoon(division);
       if (members.size() != 1) {
         RaftTuning.follow(
@@ -182,6 +183,16 @@ final class RatisInstance implements AutoCloseable {
     if (division.getInfo().isFollower() && leader().equals(Optional.of(leader))) {
       early.suspect(leader, last());
     }
+  }
+
+  /** For a trial vote, which would be refused if it came before our own call had gone unanswered. */
+  void checkOnLeader() throws InterruptedException {
+    leader().ifPresent(this::suspect);
+    early.awaitEndOfDoubt();
+  }
+
+  private void stand() {
+    RaftTuning.standNow(division);
   }
 
   /** Only a thread that has the turn can be casting a vote. Ratis's own timers never have it. */

@@ -1,0 +1,72 @@
+package io.refloat.coordinator.detection;
+
+import java.time.Duration;
+import io.refloat.environment.Environment;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.refloat.environment.Metrics;
+import java.util.Set;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import io.refloat.environment.Timeouts;
+/**
+ * Has storage prepare the fences of suspected nodes' logs while their verdict is awaited. If the
+ * suspicion is false, each writer is held up for as long as a new segment takes. Thread-safe.
+ */
+public final class FencePreparer {
+  private static final Logger log = LoggerFactory.getLogger(FencePreparer.class);
+
+  private final SharedStorage storage;
+  private final ClusterTopology topology;
+  private final Environment environment;
+
+  /** So that a rack which flaps does not keep its writers making segments. */
+  private final Duration betweenPreparations;
+
+  private final Metrics.Counter prepared;
+  private final Map<StoragePath, Long> preparedAtNanos = new HashMap<>();
+
+  public FencePreparer(
+      SharedStorage storage, ClusterTopology topology, Environment environment, Timeouts timeouts) {
+    this.storage = storage;
+    this.topology = topology;
+    this.environment = environment;
+    this.betweenPreparations = timeouts.giveUp();
+    this.prepared =
+        environment
+            .metrics()
+            .counter("refloat_fences_prepared_total", "Logs that were sealed because their writers were suspected.");
+  }
+
+  /** For the servers among those addresses. Never blocks. */
+  public void prepareForServersAt(Set<String> addresses) {
+    List<StoragePath> logs = topology.logsAt(addresses);
+    // No quick verdict follows what silences most servers.
+    if (2 * logs.size() <= topology.servers().size()) {
+      logs.forEach(this::prepare);
+    }
+  }
+
+  /** Never blocks. */
+  public synchronized void prepare(StoragePath path) {
+    long now = environment.nanos();
+    preparedAtNanos.values().removeIf(at -> now - at > betweenPreparations.toNanos());
+    if (preparedAtNanos.putIfAbsent(path, now) == null) {
+      environment.start("prepare-fence", () -> run(path, now));
+    }
+  }
+
+  private void run(StoragePath path, long startNanos) {
+    try {
+      var _ = storage.prepareFence(path);
+      prepared.increment();
+      log.info("Prepared the fence of {} in {} ms", path, environment.since(startNanos).toMillis());
+    } catch (StorageException e) {
+      log.info("Cannot prepare the fence of {}: {}", path, e.getMessage());
+    }
+  }
+}
