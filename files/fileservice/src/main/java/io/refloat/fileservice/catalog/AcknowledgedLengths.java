@@ -1,5 +1,7 @@
 package io.refloat.fileservice.catalog;
 
+import io.refloat.fileservice.catalog.state.NodeTable;
+import java.util.OptionalLong;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
@@ -38,8 +40,14 @@ import java.util.concurrent.Future;
  * journal/bug-two-old-disks-look-like-a-shorter-log.md.
  */
 final class AcknowledgedLengths {
-  /** Twice this, the writer's 50 ms and a commit make a quarter of a second. */
-  private static final long SHORTEST_GAP_MILLIS = 75;
+  /**
+   * This, the writer's 50 ms and a report make a quarter of a second. It is just under the time
+   * between Raft's heartbeats, so that each command takes the place of one.
+   */
+  private static final long SHORTEST_GAP_MILLIS = 120;
+
+  /** Nodes report a sixth of the gap before each command, so all of them wake the leader once. */
+  private static final int LEADS_IN_A_GAP = 6;
 
   private static final long LONGEST_GAP_MILLIS = 500;
 
@@ -53,7 +61,7 @@ final class AcknowledgedLengths {
   private final SequencedMap<SegmentId, Long> unrecorded = new LinkedHashMap<>();
 
   private final Environment environment;
-  private final Signal news;
+  private final long startNanos;
   private final Network network;
   private final Timeouts timeouts;
 
@@ -61,7 +69,7 @@ final class AcknowledgedLengths {
   private final Map<Address, List<HeldCopy>> settledAt = new ConcurrentHashMap<>();
 
   private volatile KeeperRing keepers;
-  private volatile boolean late;
+  private volatile OptionalLong uncommittedSinceNanos = OptionalLong.empty();
   private volatile long tickedNanos;
   private volatile long interruptedNanos;
   private volatile boolean closed;
@@ -70,21 +78,25 @@ final class AcknowledgedLengths {
       CatalogLeadership leadership, Timeouts timeouts, Network network, Environment environment) {
     this.timeouts = timeouts;
     this.network = network;
-    this.keepers = KeeperRing.of(leadership.state().nodes());
+    this.keepers = KeeperRing.of(leadership.state().nodes(), leadership.roster());
     this.tickedNanos = environment.nanos();
     this.interruptedNanos = tickedNanos;
     this.leadership = leadership;
     this.environment = environment;
-    this.news = new Signal(environment);
+    this.startNanos = environment.nanos();
     environment.start("catalog-acknowledged", this::recordUntilClosed);
   }
 
-  /**
-   * The least time between two reports of a node, and between two commands. Neither waits longer.
-   */
+  /** The time between two commands, and between two reports of a node, while there is news. */
   private Duration gap() {
     long millis = leadership.state().nodes().all().size() * 1_000L / REPORTS_A_SECOND;
     return Duration.ofMillis(Math.clamp(millis, SHORTEST_GAP_MILLIS, LONGEST_GAP_MILLIS));
+  }
+
+  /** Until the next moment that lies {@code before} a command. */
+  private Duration untilNext(Duration before) {
+    long gap = gap().toNanos();
+    return Duration.ofNanos(gap - environment.since(startNanos).plus(before).toNanos() % gap);
   }
 
   /** Takes a heartbeat's lengths, and fills in what its reply says of them. */
@@ -92,11 +104,12 @@ final class AcknowledgedLengths {
     String node = heartbeat.getNode().getName();
     reply
         .setReportGapMillis((int) gap().toMillis())
-        .setRecordingLate(late)
+        .setNextReportMillis((int) untilNext(gap().dividedBy(LEADS_IN_A_GAP)).toMillis() + 1)
+.setRecordingLate(isLate())
         .addAllRecorded(heard(node, heartbeat.getAcknowledgedList()));
-    List<String> offered = keepers.keepersOf(node, leadership.roster().everyone());
-    if (hasKeepers() && offered.hashCode() != heartbeat.getKnownKeepers()) {
-      reply.addAllKeepers(offered).setKeepersHash(offered.hashCode());
+    KeeperRing ring = keepers;
+    if (ring.hash() != heartbeat.getKnownKeepers() && hasKeepers()) {
+      reply.addAllKeepers(ring.keepersOf(node)).setKeepersHash(ring.hash());
     }
   }
 
@@ -111,8 +124,9 @@ final class AcknowledgedLengths {
       interruptedNanos = environment.nanos();
     }
     tickedNanos = environment.nanos();
-    if (keepers.version() != leadership.state().nodes().version()) {
-      keepers = KeeperRing.of(leadership.state().nodes());
+    NodeTable nodes = leadership.state().nodes();
+    if (keepers.hash() != KeeperRing.hashOf(nodes, leadership.roster())) {
+      keepers = KeeperRing.of(nodes, leadership.roster());
     }
   }
 
@@ -140,7 +154,6 @@ final class AcknowledgedLengths {
 
   void close() {
     closed = true;
-    news.raise();
   }
 
   /**
@@ -178,10 +191,9 @@ final class AcknowledgedLengths {
   private void recordUntilClosed() {
     try {
       while (!closed) {
+        environment.sleep(untilNext(Duration.ZERO));
         RecordAcknowledged batch = takeOldest();
-        if (batch.getSegmentsCount() == 0) {
-          news.await();
-        } else {
+        if (batch.getSegmentsCount() > 0) {
           record(batch);
         }
       }
@@ -190,26 +202,25 @@ final class AcknowledgedLengths {
     }
   }
 
-  private void record(RecordAcknowledged batch) throws InterruptedException {
-    long start = environment.nanos();
-    CompletableFuture<?> logged =
-        leadership
-            .submit(Command.newBuilder().setRecordAcknowledged(batch))
-            .whenComplete((_, _) -> noteCommitSince(start));
-    environment.sleep(gap());
-    late = logged.state() != Future.State.SUCCESS;
-    late = logged.handle((_, failure) -> failure != null).join();
-  }
-
-  private void noteCommitSince(long startNanos) {
-    if (environment.since(startNanos).compareTo(NodeLiveness.TICK) > 0) {
+  private void record(RecordAcknowledged batch) {
+    long since = uncommittedSinceNanos.orElse(environment.nanos());
+    uncommittedSinceNanos = OptionalLong.of(since);
+    CompletableFuture<?> logged = leadership.submit(Command.newBuilder().setRecordAcknowledged(batch));
+    if (logged.handle((_, failure) -> failure == null).join()) {
+      uncommittedSinceNanos = OptionalLong.empty();
+    }
+    if (environment.since(since).compareTo(NodeLiveness.TICK) > 0) {
       interruptedNanos = environment.nanos();
     }
   }
 
+  private boolean isLate() {
+    long now = environment.nanos();
+    return now - uncommittedSinceNanos.orElse(now) > gap().toNanos() / 2;
+  }
+
   private synchronized void remember(SegmentId id, long length) {
     unrecorded.merge(id, length, Math::max);
-    news.raise();
   }
 
   private synchronized RecordAcknowledged takeOldest() {

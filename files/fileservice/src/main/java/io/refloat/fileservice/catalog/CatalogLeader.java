@@ -151,6 +151,11 @@ final class CatalogLeader implements AutoCloseable {
 
   EndLogsReply endLogs(EndLogsRequest request)
       throws InterruptedException, ExecutionException, TimeoutException {
+    if (request.getPartsList().stream()
+        .flatMap(part -> part.getSeal().getSegmentsList().stream())
+        .anyMatch(seal -> seal.getUnheardCount() > 0)) {
+      repair.expectRecovery();
+    }
     var reply = (EndLogsReply) write(Command.newBuilder().setEndLogs(request));
     return EndLogsReply.newBuilder().addAllEntries(reply.getEntriesList().stream().map(this::forSealer).toList()).build();
   }

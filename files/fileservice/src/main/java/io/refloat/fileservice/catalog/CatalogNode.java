@@ -21,7 +21,7 @@ import java.util.Deque;
 public final class CatalogNode implements AutoCloseable {
   private static final long BALLAST_BYTES = 16 << 20;
 
-  /** Ratis does its own writing, a megabyte ahead, so room must be made before it is needed. */
+  /** Ratis does its own writing, so room must be made before it is needed. */
   private static final long LEAST_FREE_BYTES = 3 << 20;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
@@ -71,7 +71,7 @@ public final class CatalogNode implements AutoCloseable {
       service.addTo(routes);
       var keeper =
           new LengthKeeper(
-              environment, new UnrecordedLengths(environment), FileIo.SYSTEM, settings.directory());
+              environment, new UnrecordedLengths(), FileIo.SYSTEM, settings.directory());
       closers.push(keeper::close);
       keeper.addTo(routes);
       closers.push(network.listen(settings.listen(), routes)::close);

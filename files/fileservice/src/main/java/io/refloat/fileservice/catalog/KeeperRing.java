@@ -1,5 +1,7 @@
 package io.refloat.fileservice.catalog;
 
+import java.util.Objects;
+import io.refloat.fileservice.catalog.disk.VoterSet;
 import io.refloat.environment.RackNames;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
@@ -17,14 +19,17 @@ import java.util.stream.Stream;
  * Which nodes keep each file node's lengths while the catalog cannot: those after it in a ring in
  * which racks and zones take turns, and then the catalog's members. Immutable.
  *
- * @param version of the table of nodes that it was made from
+ * @param hash differs once the file nodes or the members do
  */
-record KeeperRing(long version, List<NodeRecord> ring, Map<String, Integer> places) {
+record KeeperRing(int hash, List<NodeRecord> ring, Map<String, Integer> places, VoterSet members) {
   /** Three times as many as are used, so that enough are left when a zone is down too. */
   private static final int FILE_NODES_OFFERED = 12;
 
-  static KeeperRing of(NodeTable table) {
-    long version = table.version();
+  static int hashOf(NodeTable table, VoterSet members) {
+    return Objects.hash(table.version(), members);
+  }
+
+  static KeeperRing of(NodeTable table, VoterSet members) {
     var zones = new TreeMap<String, Map<String, List<NodeRecord>>>();
     for (NodeRecord node : table.all()) {
       if (node.alive() && !node.isLeaving()) {
@@ -38,11 +43,11 @@ record KeeperRing(long version, List<NodeRecord> ring, Map<String, Integer> plac
         inTurn(zones.values().stream().map(racks -> inTurn(racks.values())).toList());
     var places = new HashMap<String, Integer>();
     ring.forEach(node -> places.put(node.name(), places.size()));
-    return new KeeperRing(version, ring, places);
+    return new KeeperRing(hashOf(table, members), ring, places, members);
   }
 
   /** Their addresses, best first. */
-  List<String> keepersOf(String node, Collection<Address> members) {
+  List<String> keepersOf(String node) {
     int place = places.getOrDefault(node, 0);
     Stream<Address> fileNodes =
         IntStream.range(0, ring.size())
@@ -50,7 +55,7 @@ record KeeperRing(long version, List<NodeRecord> ring, Map<String, Integer> plac
             .filter(other -> !other.name().equals(node))
             .limit(FILE_NODES_OFFERED)
             .map(NodeRecord::address);
-    return Stream.concat(fileNodes, members.stream()).map(Address::toString).toList();
+    return Stream.concat(fileNodes, members.everyone().stream()).map(Address::toString).toList();
   }
 
   /** The first of each group, then the second of each, and so on. */

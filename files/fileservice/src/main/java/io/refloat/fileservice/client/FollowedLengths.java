@@ -29,7 +29,7 @@ final class FollowedLengths implements AutoCloseable {
   FollowedLengths(NodeDirectory nodes, NamespaceClient names) {
     this.nodes = nodes;
     this.names = names;
-    this.lengths = new UnrecordedLengths(nodes.environment());
+    this.lengths = new UnrecordedLengths();
   }
 
   void saw(Segment segment, FrameRange acknowledged) {
@@ -54,7 +54,7 @@ final class FollowedLengths implements AutoCloseable {
   private void reportUntilClosed() {
     try {
       while (!closed) {
-        var before = new UnrecordedLengths(nodes.environment());
+        var before = new UnrecordedLengths();
         before.putAll(lengths.toList());
         nodes.environment().sleep(nodes.timeouts().heartbeat());
         report(

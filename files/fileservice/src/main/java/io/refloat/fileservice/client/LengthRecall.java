@@ -56,7 +56,7 @@ final class LengthRecall {
     Stream.concat(fileNodes.keySet().stream(), catalog.members().stream())
         .distinct()
         .forEach(at -> answers.expect(at, ask(at)));
-    var known = new UnrecordedLengths(nodes.environment());
+    var known = new UnrecordedLengths();
     long start = nodes.environment().nanos();
     Predicate<Address> isHeardFrom =
         at -> fileNodes.containsKey(at) && !nodes.isSilent(fileNodes.get(at));

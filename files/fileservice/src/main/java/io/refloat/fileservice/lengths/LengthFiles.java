@@ -38,7 +38,7 @@ record LengthFiles(FileIo io, Path folder) {
     }
   }
 
-  /** Durable on return. */
+  /** Durable on return, once {@link #syncNames} has followed the first. */
   void write(LengthList list) throws IOException {
     Frames frame = Frames.encode(SAVED, 0, List.of(ByteBuffer.wrap(list.toByteArray())));
     for (String name : NAMES) {
@@ -50,7 +50,10 @@ record LengthFiles(FileIo io, Path folder) {
         io.sync(file);
       }
     }
-    try (FileChannel names = io.open(folder, StandardOpenOption.READ)) {
+    }
+
+ void syncNames() throws IOException {
+ try (FileChannel names = io.open(folder, StandardOpenOption.READ)) {
       io.sync(names);
     }
   }

@@ -80,12 +80,16 @@ public final class LengthKeeper implements AutoCloseable {
 
   private void saveWhenWanted() {
     try {
-      while (true) {
+      for (boolean named = false; ; ) {
         wanted.await();
         CompletableFuture<KeepReply> saved = nextSave.getAndSet(new CompletableFuture<>());
         try {
           files.write(lengths.toList());
-          saves.increment();
+          if (!named) {
+ files.syncNames();
+ named = true;
+ }
+ saves.increment();
           saved.complete(KeepReply.getDefaultInstance());
         } catch (IOException e) {
           log.debug("Cannot save the acknowledged lengths: {}", e.toString());

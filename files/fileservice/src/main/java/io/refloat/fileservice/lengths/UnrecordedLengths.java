@@ -1,5 +1,6 @@
 package io.refloat.fileservice.lengths;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.segment.SegmentId;
@@ -20,16 +21,12 @@ public final class UnrecordedLengths {
   static final int MOST_IN_A_LIST = 10_000;
 
   private final Map<SegmentId, Long> lengths = new ConcurrentHashMap<>();
-  private final Signal news;
-
-  public UnrecordedLengths(Environment environment) {
-    this.news = new Signal(environment);
-  }
+  private final AtomicBoolean news = new AtomicBoolean();
 
   /** Takes the length, unless a greater one is known. */
   public void put(SegmentId segment, long length) {
     lengths.merge(segment, length, Math::max);
-    news.raise();
+    news.set(true);
   }
 
   public void putAll(LengthList list) {
@@ -41,9 +38,9 @@ public final class UnrecordedLengths {
     return lengths.getOrDefault(segment, 0L);
   }
 
-  /** Waits until a segment has grown since the last such wait. For one thread. */
-  public void awaitNews(Duration timeout) throws InterruptedException {
-    news.await(timeout);
+  /** Whether a length has been put since the last call. */
+ public boolean takeNews() {
+ return news.getAndSet(false);
   }
 
   public LengthList toList() {

@@ -46,7 +46,7 @@ final class CopyStore {
   CopyStore(Environment environment, CopyFolder folder) {
     this.environment = environment;
     this.folder = folder;
-    this.unrecorded = new UnrecordedLengths(environment);
+    this.unrecorded = new UnrecordedLengths();
     this.tokens = environment.secureRandom();
     this.shunnedUntilNanos = environment.nanos();
   }

@@ -51,10 +51,8 @@ final class FileNodeHeartbeats {
   private ClusterVersion recorded = ClusterVersion.OLDEST_STORED;
   private String namesake = "";
   private final LengthSpreader spreader;
-  private int keepersHash;
-  private volatile Duration reportGap = EVERY;
-  private volatile OptionalLong callingSinceNanos = OptionalLong.empty();
-  private volatile boolean recordingLate;
+  private final ReportTiming timing;
+ private int keepersHash;
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
   private final Metrics.Counter damaged;
@@ -69,6 +67,7 @@ final class FileNodeHeartbeats {
       DiskProbe probe,
       LengthSpreader spreader) {
     this.spreader = spreader;
+ this.timing = new ReportTiming(environment, EVERY);
     this.environment = environment;
     this.patience = timeouts.silence();
     this.network = network;
@@ -118,23 +117,12 @@ final class FileNodeHeartbeats {
 
   /** Runs until interrupted, on a thread of its own, since a heartbeat may take seconds to fail. */
   void spreadLengths() {
-    spreader.run(this::overdueLengths, this::untilNextLook);
-  }
-
-  private Duration untilNextLook() {
-    Duration left = untilUnanswered();
-    return left.isPositive() ? left : reportGap;
-  }
-
-  /** A heartbeat counts as unanswered once it has taken as long as the gap between two reports. */
-  private Duration untilUnanswered() {
-    long now = environment.nanos();
-    return reportGap.minusNanos(now - callingSinceNanos.orElse(now));
-  }
+    spreader.run(this::overdueLengths, timing::untilNextLook);
+ }
 
   /** Those that it only keeps for other nodes are theirs to spread. */
   private LengthList overdueLengths() {
-    return !untilUnanswered().isPositive() || !heard || recordingLate
+    return timing.isCatalogLate()
         ? store.unrecorded().toList(it -> store.live(SegmentId.of(it.getSegment())).isPresent())
         : LengthList.getDefaultInstance();
   }
@@ -142,11 +130,7 @@ final class FileNodeHeartbeats {
   /** Until the next beat is due, or may bring news. Returns how long that was, less any pause. */
   private Duration rest() throws InterruptedException {
     long start = environment.nanos();
-    Duration least = heard ? Collections.min(List.of(reportGap, EVERY)) : EVERY;
-    environment.sleep(least);
-    if (least.compareTo(EVERY) < 0) {
-      store.unrecorded().awaitNews(EVERY.minus(least));
-    }
+    timing.rest(store.unrecorded()::takeNews);
     return Collections.min(List.of(environment.since(start), EVERY));
   }
 
@@ -165,7 +149,7 @@ final class FileNodeHeartbeats {
     heartbeat
         .addAllAcknowledged(store.unrecorded().toList().getSegmentsList())
         .setKnownKeepers(keepersHash);
-    callingSinceNanos = OptionalLong.of(environment.nanos());
+    timing.calling();
     try {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new FolderIdentity(self.getName(), heartbeat.getCatalog()));
@@ -185,15 +169,14 @@ final class FileNodeHeartbeats {
     } catch (StorageException e) {
       heard = false;
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
-    } finally {
-      callingSinceNanos = OptionalLong.empty();
     }
+ if (!heard) {
+ timing.failed();
+ }
   }
 
   private void followLengths(NodeHeartbeatReply reply) {
-    reportGap =
-        reply.getReportGapMillis() > 0 ? Duration.ofMillis(reply.getReportGapMillis()) : EVERY;
-    recordingLate = reply.getRecordingLate();
+    timing.answered(reply);
     store.unrecorded().markRecorded(reply.getRecordedList());
     if (reply.getKeepersCount() > 0) {
       spreader.setKeepers(reply.getKeepersList().stream().map(Address::parse).toList());

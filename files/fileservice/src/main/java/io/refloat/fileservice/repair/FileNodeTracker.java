@@ -97,6 +97,12 @@ final class FileNodeTracker {
     return environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH) < 0;
   }
 
+  synchronized void expectRecovery() {
+    if (environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH.multipliedBy(2)) >= 0) {
+      quietSinceNanos = environment.nanos();
+    }
+  }
+
   private boolean isGivenUp(NodeRecord node) {
     return state.absenceOf(node.name()).compareTo(waitFor()) >= 0;
   }
@@ -110,10 +116,9 @@ final class FileNodeTracker {
   }
 
   private void noteDeaths(List<NodeRecord> deadNow) {
-    if (!Set.copyOf(dead).containsAll(deadNow)
-        && environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH.multipliedBy(2)) >= 0) {
-      quietSinceNanos = environment.nanos();
-    }
+    if (!Set.copyOf(dead).containsAll(deadNow)) {
+ expectRecovery();
+ }
     dead = deadNow;
   }
 

@@ -127,6 +127,11 @@ public final class Repair implements AutoCloseable {
     }
   }
 
+  /** A log is being sealed without one of its nodes, long before that counts as dead. */
+  public void expectRecovery() {
+    fleet.expectRecovery();
+  }
+
   /** As repair last saw it. Does not wait, as {@link #progress} does. */
   public Missing missing() {
     return mender.missing();
@@ -207,7 +212,8 @@ public final class Repair implements AutoCloseable {
         "catalog-" + name,
         () -> {
           try {
-            for (; !closed; wake.await(pause)) {
+            // A new leader has often been elected for a lost rack, whose fences come first.
+ for (wake.await(SECOND); !closed; wake.await(pause)) {
               runLoudly(name, chore);
             }
           } catch (InterruptedException e) {

@@ -123,7 +123,8 @@ final class RaftTuning {
     // Only whole files are purged, so several must fit between two snapshots.
     long fileBytes = Math.clamp((long) snapshotEvery * BYTES_PER_ENTRY, 4 << 10, 4 << 20);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(fileBytes));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(fileBytes, 1 << 20)));
+    // Linux caches the zeros of one write as a unit, and counts all of it as written at each sync.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(fileBytes, 16 << 10)));
     Log.setPurgeGap(properties, 1);
   }
 
