@@ -91,9 +91,9 @@ public interface SharedStorage extends AutoCloseable {
   }
 
   /**
-   * Does what it can of a fence's work beforehand, for a log whose writer has probably died. A writer
-   * that lives goes on after a moment. Returns spans that no fence will change, so that they may be
-   * read ahead; the log may have any number of further entries. Storage may do nothing.
+   * Does what it can of a fence's work beforehand, for a log whose writer has probably died. A
+   * writer that lives goes on after a moment. Returns spans that no fence will change, so that they
+   * may be read ahead; the log may have any number of further entries. Storage may do nothing.
    */
   default List<FencedLog.Span> prepareFence(StoragePath path) {
     return List.of();

@@ -1,6 +1,5 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.FencePreparer;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
@@ -8,6 +7,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.TermMetrics;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.DomainWatch;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
@@ -123,7 +123,9 @@ public final class Coordinator implements AutoCloseable {
             runner,
             identity,
             known,
-            topology, new FencePreparer(storage, topology, environment, settings.timeouts()), seekers,
+            topology,
+            new FencePreparer(storage, topology, environment, settings.timeouts()),
+            seekers,
             starvation,
             environment,
             network,

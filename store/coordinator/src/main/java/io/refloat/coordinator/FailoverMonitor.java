@@ -1,8 +1,8 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilentNodes;
@@ -40,7 +40,7 @@ final class FailoverMonitor implements AutoCloseable {
   private final KnownCoordinators known;
   private final ClusterTopology topology;
   private final FencePreparer fences;
- private final LocateWaiters seekers;
+  private final LocateWaiters seekers;
   private final PauseMonitor starvation;
   private final Environment environment;
   private final Network network;
@@ -63,7 +63,8 @@ final class FailoverMonitor implements AutoCloseable {
       CoordinatorIdentity own,
       KnownCoordinators known,
       ClusterTopology topology,
-      FencePreparer fences, LocateWaiters seekers,
+      FencePreparer fences,
+      LocateWaiters seekers,
       PauseMonitor starvation,
       Environment environment,
       Network network,
@@ -74,7 +75,7 @@ final class FailoverMonitor implements AutoCloseable {
     this.topology = topology;
     this.rivalsTurn = timeouts.takeover().dividedBy(3);
     this.fences = fences;
- this.seekers = seekers;
+    this.seekers = seekers;
     this.starvation = starvation;
     this.environment = environment;
     this.network = network;

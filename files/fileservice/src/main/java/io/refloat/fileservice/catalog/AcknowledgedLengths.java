@@ -1,14 +1,12 @@
 package io.refloat.fileservice.catalog;
 
-import io.refloat.fileservice.catalog.state.NodeTable;
-import java.util.OptionalLong;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
-import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.state.CatalogWire;
 import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.catalog.state.VersionCounter;
@@ -28,10 +26,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 
 /**
  * Records how much of each open segment has been acknowledged, so that copies which all went back
@@ -105,7 +103,7 @@ final class AcknowledgedLengths {
     reply
         .setReportGapMillis((int) gap().toMillis())
         .setNextReportMillis((int) untilNext(gap().dividedBy(LEADS_IN_A_GAP)).toMillis() + 1)
-.setRecordingLate(isLate())
+        .setRecordingLate(isLate())
         .addAllRecorded(heard(node, heartbeat.getAcknowledgedList()));
     KeeperRing ring = keepers;
     if (ring.hash() != heartbeat.getKnownKeepers() && hasKeepers()) {
@@ -205,7 +203,8 @@ final class AcknowledgedLengths {
   private void record(RecordAcknowledged batch) {
     long since = uncommittedSinceNanos.orElse(environment.nanos());
     uncommittedSinceNanos = OptionalLong.of(since);
-    CompletableFuture<?> logged = leadership.submit(Command.newBuilder().setRecordAcknowledged(batch));
+    CompletableFuture<?> logged =
+        leadership.submit(Command.newBuilder().setRecordAcknowledged(batch));
     if (logged.handle((_, failure) -> failure == null).join()) {
       uncommittedSinceNanos = OptionalLong.empty();
     }

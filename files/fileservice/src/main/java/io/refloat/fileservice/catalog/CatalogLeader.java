@@ -157,7 +157,9 @@ final class CatalogLeader implements AutoCloseable {
       repair.expectRecovery();
     }
     var reply = (EndLogsReply) write(Command.newBuilder().setEndLogs(request));
-    return EndLogsReply.newBuilder().addAllEntries(reply.getEntriesList().stream().map(this::forSealer).toList()).build();
+    return EndLogsReply.newBuilder()
+        .addAllEntries(reply.getEntriesList().stream().map(this::forSealer).toList())
+        .build();
   }
 
   /** Says of a log whether its recorded lengths may be behind what other nodes know. */

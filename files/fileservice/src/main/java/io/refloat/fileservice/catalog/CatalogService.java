@@ -228,16 +228,20 @@ public final class CatalogService {
     return CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(request.getPath())));
   }
 
-  private static LookupFilesReply lookupFiles(CatalogLeader leader, LookupFilesRequest request) throws InterruptedException, ExecutionException, TimeoutException {
+  private static LookupFilesReply lookupFiles(CatalogLeader leader, LookupFilesRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
     if (request.getPathsCount() > MAX_LISTED) {
       throw new IllegalArgumentException(
           "at most " + MAX_LISTED + " names are looked up at a time");
     }
     CatalogState state = leader.confirmedState();
- var reply = LookupFilesReply.newBuilder();
+    var reply = LookupFilesReply.newBuilder();
     for (String path : request.getPathsList()) {
       EntryReply entry = CatalogWire.replyWith(state.namespace().lookup(CatalogWire.path(path)));
-      reply.addEntries(entry.hasFile() || request.getLogsToo() ? leader.forSealer(entry) : CatalogWire.replyWith(null));
+      reply.addEntries(
+          entry.hasFile() || request.getLogsToo()
+              ? leader.forSealer(entry)
+              : CatalogWire.replyWith(null));
     }
     return reply.build();
   }

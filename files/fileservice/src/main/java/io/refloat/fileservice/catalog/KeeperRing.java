@@ -1,8 +1,7 @@
 package io.refloat.fileservice.catalog;
 
-import java.util.Objects;
-import io.refloat.fileservice.catalog.disk.VoterSet;
 import io.refloat.environment.RackNames;
+import io.refloat.fileservice.catalog.disk.VoterSet;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.protocol.Address;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

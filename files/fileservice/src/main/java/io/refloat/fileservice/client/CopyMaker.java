@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.protocol.files.FetchReply;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.OpenSegment.Grant;
@@ -11,6 +10,7 @@ import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchReply;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.Source;
 import io.refloat.storage.StorageException;
@@ -71,7 +71,8 @@ final class CopyMaker {
           .next(all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)))
           .filter(target -> !desperate || helps(target, all))
           .filter(tried::add)
-          .ifPresent(target -> fetches.expect(target, fetch(target, segment, length, all, forSeal)));
+          .ifPresent(
+              target -> fetches.expect(target, fetch(target, segment, length, all, forSeal)));
       if (fetches.isExhausted()) {
         break;
       }
@@ -129,7 +130,8 @@ final class CopyMaker {
     Duration timeout = nodes.timeouts().call().plusSeconds(length / SLOWEST_FETCH_BYTES_PER_SECOND);
     return nodes
         .ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY))
-        .thenCompose(_ -> nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
+        .thenCompose(
+            _ -> nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
   }
 
   private record Ask(FileNodeInfo node, int repeat) {}

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
@@ -8,6 +7,7 @@ import io.refloat.protocol.files.EndLogsRequest;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.RevokeManyRequest;
 import io.refloat.protocol.files.RevokeReply;
@@ -40,7 +40,7 @@ final class FenceCalls {
   private final NamespaceClient names;
   private final RequestBatcher<EndLogsRequest.Part, EntryReply> commands;
   private final RequestBatcher<String, EntryReply> lookups;
- private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
+  private final Map<String, RequestBatcher<RevokeRequest, RevokeReply>> revokes =
       new ConcurrentHashMap<>();
 
   FenceCalls(NodeDirectory nodes, NamespaceClient names) {
@@ -51,7 +51,12 @@ final class FenceCalls {
             nodes.environment(),
             RequestBatcher.Gathering.BRIEFLY,
             LOGS_PER_COMMAND,
-            paths -> names.call(CatalogGrpc.getLookupFilesMethod(), LookupFilesRequest.newBuilder().addAllPaths(paths).setLogsToo(true).build()).getEntriesList());
+            paths ->
+                names
+                    .call(
+                        CatalogGrpc.getLookupFilesMethod(),
+                        LookupFilesRequest.newBuilder().addAllPaths(paths).setLogsToo(true).build())
+                    .getEntriesList());
     this.commands =
         new RequestBatcher<>(
             nodes.environment(),
@@ -74,6 +79,7 @@ final class FenceCalls {
         FenceRequest.newBuilder().setPath(path.name()).setIdIfFree(nodes.newId().toProto());
     EntryReply reply;
     if (nodes.allows(ClusterVersion.V6)) {
+      request.setOnlyOnce(!mustExist && nodes.allows(ClusterVersion.V7));
       reply = inBatch(EndLogsRequest.Part.newBuilder().setFence(request.setMustExist(mustExist)));
     } else if (mustExist && !names.list(path.name(), "", 1).contains(path)) {
       reply = EntryReply.newBuilder().setOutcome(Outcome.NOT_FOUND).build();
@@ -90,7 +96,9 @@ final class FenceCalls {
   /** Empty if there is no such log, and before cluster version 7. */
   Optional<Log> lookUp(StoragePath path) {
     return nodes.allows(ClusterVersion.V7)
-        ? Optional.of(await(lookups.begin(path.name()))).filter(EntryReply::hasLog).map(EntryReply::getLog)
+        ? Optional.of(await(lookups.begin(path.name())))
+            .filter(EntryReply::hasLog)
+            .map(EntryReply::getLog)
         : Optional.empty();
   }
 

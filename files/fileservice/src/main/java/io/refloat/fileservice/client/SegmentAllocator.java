@@ -71,8 +71,8 @@ final class SegmentAllocator {
 
   /**
    * Makes the first spares on the calling thread, if it can, and goes on in the background. A log
-   * that a recovery may be waiting for gets none, since its maker has fences to make meanwhile. Any other gets all, so that it
-   * can leave a rack without the catalog from its first append on.
+   * that a recovery may be waiting for gets none, since its maker has fences to make meanwhile. Any
+   * other gets all, so that it can leave a rack without the catalog from its first append on.
    */
   void start() {
     if (nodes.hasHint()) {

@@ -50,10 +50,10 @@ record LengthFiles(FileIo io, Path folder) {
         io.sync(file);
       }
     }
-    }
+  }
 
- void syncNames() throws IOException {
- try (FileChannel names = io.open(folder, StandardOpenOption.READ)) {
+  void syncNames() throws IOException {
+    try (FileChannel names = io.open(folder, StandardOpenOption.READ)) {
       io.sync(names);
     }
   }

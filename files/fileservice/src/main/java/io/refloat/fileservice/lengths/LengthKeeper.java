@@ -86,10 +86,10 @@ public final class LengthKeeper implements AutoCloseable {
         try {
           files.write(lengths.toList());
           if (!named) {
- files.syncNames();
- named = true;
- }
- saves.increment();
+            files.syncNames();
+            named = true;
+          }
+          saves.increment();
           saved.complete(KeepReply.getDefaultInstance());
         } catch (IOException e) {
           log.debug("Cannot save the acknowledged lengths: {}", e.toString());

@@ -1,15 +1,12 @@
 package io.refloat.fileservice.lengths;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.refloat.environment.Environment;
-import io.refloat.environment.Signal;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.LengthList;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -39,8 +36,8 @@ public final class UnrecordedLengths {
   }
 
   /** Whether a length has been put since the last call. */
- public boolean takeNews() {
- return news.getAndSet(false);
+  public boolean takeNews() {
+    return news.getAndSet(false);
   }
 
   public LengthList toList() {

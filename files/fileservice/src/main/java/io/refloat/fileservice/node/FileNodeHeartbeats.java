@@ -22,7 +22,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +51,7 @@ final class FileNodeHeartbeats {
   private String namesake = "";
   private final LengthSpreader spreader;
   private final ReportTiming timing;
- private int keepersHash;
+  private int keepersHash;
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
   private final Metrics.Counter damaged;
@@ -67,7 +66,7 @@ final class FileNodeHeartbeats {
       DiskProbe probe,
       LengthSpreader spreader) {
     this.spreader = spreader;
- this.timing = new ReportTiming(environment, EVERY);
+    this.timing = new ReportTiming(environment, EVERY);
     this.environment = environment;
     this.patience = timeouts.silence();
     this.network = network;
@@ -118,7 +117,7 @@ final class FileNodeHeartbeats {
   /** Runs until interrupted, on a thread of its own, since a heartbeat may take seconds to fail. */
   void spreadLengths() {
     spreader.run(this::overdueLengths, timing::untilNextLook);
- }
+  }
 
   /** Those that it only keeps for other nodes are theirs to spread. */
   private LengthList overdueLengths() {
@@ -170,9 +169,9 @@ final class FileNodeHeartbeats {
       heard = false;
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
     }
- if (!heard) {
- timing.failed();
- }
+    if (!heard) {
+      timing.failed();
+    }
   }
 
   private void followLengths(NodeHeartbeatReply reply) {

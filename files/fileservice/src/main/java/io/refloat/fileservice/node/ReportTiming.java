@@ -1,10 +1,11 @@
 package io.refloat.fileservice.node;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.files.NodeHeartbeatReply;
+import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+
 /**
  * When a file node reports its lengths, and whether the catalog is late to record them. One thread
  * sends the heartbeats, and any may ask.
@@ -21,7 +22,7 @@ final class ReportTiming {
   private final Environment environment;
   private final Duration longestGap;
   private Duration untilReport;
- private volatile long nextCallNanos;
+  private volatile long nextCallNanos;
   private volatile Duration gap;
   private volatile long usualNanos;
   private volatile OptionalLong callingSinceNanos = OptionalLong.empty();
@@ -70,7 +71,9 @@ final class ReportTiming {
   /** Until the next heartbeat could be late, or for one gap if one is. */
   Duration untilNextLook() {
     long untilCall = Math.clamp(nextCallNanos - environment.nanos(), 0, gap.toNanos());
-    return isCatalogLate() ? gap : Duration.ofNanos(Math.max(untilCall + patienceNanos() - waitedNanos(), 0));
+    return isCatalogLate()
+        ? gap
+        : Duration.ofNanos(Math.max(untilCall + patienceNanos() - waitedNanos(), 0));
   }
 
   private void sleep(Duration time) throws InterruptedException {
@@ -85,7 +88,9 @@ final class ReportTiming {
 
   private long patienceNanos() {
     return Math.clamp(
-        PATIENCE_TIMES_THE_USUAL * usualNanos, gap.toNanos() / PATIENCES_IN_A_GAP, longestGap.toNanos());
+        PATIENCE_TIMES_THE_USUAL * usualNanos,
+        gap.toNanos() / PATIENCES_IN_A_GAP,
+        longestGap.toNanos());
   }
 
   /** A leader of an older build leaves {@code millis} at 0. */

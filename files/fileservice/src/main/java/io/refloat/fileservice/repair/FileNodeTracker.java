@@ -117,8 +117,8 @@ final class FileNodeTracker {
 
   private void noteDeaths(List<NodeRecord> deadNow) {
     if (!Set.copyOf(dead).containsAll(deadNow)) {
- expectRecovery();
- }
+      expectRecovery();
+    }
     dead = deadNow;
   }
 

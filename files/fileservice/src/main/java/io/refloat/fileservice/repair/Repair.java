@@ -213,7 +213,7 @@ public final class Repair implements AutoCloseable {
         () -> {
           try {
             // A new leader has often been elected for a lost rack, whose fences come first.
- for (wake.await(SECOND); !closed; wake.await(pause)) {
+            for (wake.await(SECOND); !closed; wake.await(pause)) {
               runLoudly(name, chore);
             }
           } catch (InterruptedException e) {

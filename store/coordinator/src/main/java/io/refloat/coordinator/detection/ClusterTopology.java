@@ -1,15 +1,15 @@
 package io.refloat.coordinator.detection;
 
-import java.util.Set;
-import io.refloat.protocol.StorageLayout;
-import io.refloat.storage.StoragePath;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.NodePlace;
 import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -22,7 +22,7 @@ public final class ClusterTopology {
   private final Supplier<List<CoordinatorStatus>> heard;
   private volatile List<WatchedNode> servers = List.of();
   private volatile List<NodePlace> serverPlaces = List.of();
- private volatile Supplier<List<WatchedNode>> coordinators = List::of;
+  private volatile Supplier<List<WatchedNode>> coordinators = List::of;
 
   /** It is given the coordinators that this process has {@code heard} from. */
   public ClusterTopology(SharedStorage storage, Supplier<List<CoordinatorStatus>> heard) {
@@ -36,7 +36,11 @@ public final class ClusterTopology {
     setServers(
         state.servers().latest().stream()
             .filter(it -> !it.isDead())
-            .map(it -> placeOf(it.address(), it.rack()).setIncarnation(it.incarnation().value()).build())
+            .map(
+                it ->
+                    placeOf(it.address(), it.rack())
+                        .setIncarnation(it.incarnation().value())
+                        .build())
             .toList());
   }
 
@@ -53,10 +57,7 @@ public final class ClusterTopology {
   }
 
   public LocateReply describeIn(LocateReply.Builder toStandby) {
-    return toStandby
-        .addAllServers(serverPlaces)
-        .addAllCoordinators(encode(coordinators()))
-        .build();
+    return toStandby.addAllServers(serverPlaces).addAllCoordinators(encode(coordinators())).build();
   }
 
   public List<WatchedNode> coordinators() {
@@ -110,8 +111,7 @@ public final class ClusterTopology {
   }
 
   private static List<NodePlace> encode(List<WatchedNode> nodes) {
-    return nodes.stream()
-        .map(it -> placeOf(it.address(), it.rack()).build()).toList();
+    return nodes.stream().map(it -> placeOf(it.address(), it.rack()).build()).toList();
   }
 
   private static NodePlace.Builder placeOf(Address address, String rack) {

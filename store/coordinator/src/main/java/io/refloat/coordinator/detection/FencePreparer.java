@@ -1,18 +1,19 @@
 package io.refloat.coordinator.detection;
 
-import java.time.Duration;
 import io.refloat.environment.Environment;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import io.refloat.environment.Metrics;
-import java.util.Set;
+import io.refloat.environment.Timeouts;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
-import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Has storage prepare the fences of suspected nodes' logs while their verdict is awaited. If the
  * suspicion is false, each writer is held up for as long as a new segment takes. Thread-safe.
@@ -39,7 +40,9 @@ public final class FencePreparer {
     this.prepared =
         environment
             .metrics()
-            .counter("refloat_fences_prepared_total", "Logs that were sealed because their writers were suspected.");
+            .counter(
+                "refloat_fences_prepared_total",
+                "Logs that were sealed because their writers were suspected.");
   }
 
   /** For the servers among those addresses. Never blocks. */

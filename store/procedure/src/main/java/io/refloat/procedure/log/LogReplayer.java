@@ -107,7 +107,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   /** Fences every log before that of {@code successor}, and reads each to its end. */
   public void finishBefore(long successor) {
     long fenced = 0;
- long end = -1;
+    long end = -1;
     while (generation < successor) {
       if (gap == null && fenced < generation) {
         end = fence();
@@ -129,7 +129,7 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
   }
 
   /** Returns where the log ends, or -1 if it cannot be read that far. */
- private long fence() {
+  private long fence() {
     try {
       long end = archive.storage().fenceExistingLog(path()).end();
       if (end < nextEntry()) {
@@ -137,10 +137,10 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
       }
       // A reader of the live log might take a while to notice the fence.
       close();
- return end;
- } catch (RuntimeException e) {
- noteGap(e);
- return -1;
+      return end;
+    } catch (RuntimeException e) {
+      noteGap(e);
+      return -1;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.refloat.procedure.runner;
 
-import io.refloat.storage.StoragePath;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Domain;
 import io.refloat.procedure.Engine;
@@ -11,6 +10,7 @@ import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -55,6 +55,11 @@ final class Standby<S, C, E> {
 
   private long progressAt;
 
+  /** The last generation that had a log when it began, which may never have been claimed. */
+  private long lastLogAtStart;
+
+  private long listedAt;
+
   /** One that is not in a {@code freshProcess} has just stepped down, and lets others go first. */
   Standby(Context<S, C, E> context, boolean freshProcess) {
     this.context = context;
@@ -108,6 +113,8 @@ final class Standby<S, C, E> {
     while (true) {
       try {
         long first = archive.latestGeneration();
+        lastLogAtStart = archive.layout().logs(archive.storage()).stream().reduce(first, Math::max);
+        listedAt = environment.nanos();
         var replica = new LogReplayer<>(archive, context.counters().recordsRead::addAndGet);
         latest = first;
         log.info(
@@ -219,7 +226,11 @@ final class Standby<S, C, E> {
       return Optional.empty();
     }
     log.info("Taking over from generation {}", latest);
-    return new Takeover<>(context).attempt(latest, replica);
+    return new Takeover<>(context, this::knownAgeOfLog).attempt(latest, replica);
+  }
+
+  private Duration knownAgeOfLog(long generation) {
+    return generation <= lastLogAtStart ? environment.since(listedAt) : Duration.ZERO;
   }
 
   private void restAfter(StorageException trouble) throws InterruptedException {

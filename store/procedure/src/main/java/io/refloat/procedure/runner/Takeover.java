@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,11 @@ final class Takeover<S, C, E> {
   /** Making a log can take over a second just after storage has lost a rack. */
   private final Duration rivalsTurn;
 
-  Takeover(Context<S, C, E> context) {
+  /** For how long, at least, a generation's log has been there. */
+  private final LongFunction<Duration> ageOfLog;
+
+  Takeover(Context<S, C, E> context, LongFunction<Duration> ageOfLog) {
+    this.ageOfLog = ageOfLog;
     this.context = context;
     this.archive = context.archive();
     this.pause = context.settings().heartbeat();
@@ -49,7 +54,8 @@ final class Takeover<S, C, E> {
       // A rival made that log. If it does not raise the counter soon, we step over its generation.
       Duration itsCalls = context.environment().since(start).multipliedBy(CALLS_TO_CLAIM);
       Duration extra = Collections.min(List.of(itsCalls, rivalsTurn.multipliedBy(2)));
-      context.environment().sleep(rivalsTurn.plus(extra));
+      Duration left = rivalsTurn.plus(extra).minus(ageOfLog.apply(generation));
+      context.environment().sleep(Collections.max(List.of(left, Duration.ZERO)));
       if (!raiseCounterTo(generation)) {
         return Optional.empty();
       }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TakeoverTest {
   static LongStream seeds() {
     return LongStream.range(0, 5);
+  }
+
+  @Test
+  void aLogThatADeadRivalLeftBeforeThisProcessBeganCostsNoFurtherWait() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          first.node().kill();
+          fleet.storage.createLog(first.runner().logOf(2));
+
+          Member next = fleet.start("b");
+
+          simulation.await("it is active", ofSeconds(2), next::isActive);
+          assertThat(next.runner().status().generation()).isEqualTo(3);
+        });
   }
 
   @ParameterizedTest

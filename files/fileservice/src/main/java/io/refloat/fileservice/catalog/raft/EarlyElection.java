@@ -1,9 +1,9 @@
 package io.refloat.fileservice.catalog.raft;
 
-import java.util.Optional;
 import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.protocol.Address;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;

@@ -67,9 +67,9 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
     RatisInstance voter = member.joined();
     if (message.getEarly() && request.getPreVote()) {
- voter.checkOnLeader();
- }
- byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
+      voter.checkOnLeader();
+    }
+    byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
     return wrap(vote).toBuilder().setNonce(voter.nonce()).build();
   }
 

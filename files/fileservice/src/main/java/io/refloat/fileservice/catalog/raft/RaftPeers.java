@@ -113,7 +113,8 @@ final class RaftPeers {
   CompletableFuture<RaftMessage> requestVote(
       Address to, RequestVoteRequestProto request, long nonce, boolean early) {
     Runnable arrived = electionTimeout.expectVote(to, othersNeeded());
-    RaftMessage message = wrap(request.toByteArray()).toBuilder().setNonce(nonce).setEarly(early).build();
+    RaftMessage message =
+        wrap(request.toByteArray()).toBuilder().setNonce(nonce).setEarly(early).build();
     CompletableFuture<RaftMessage> vote =
         network.call(to, CatalogPeerGrpc.getRequestVoteMethod(), message, AFTER_A_SYNC);
     vote.thenRun(arrived);

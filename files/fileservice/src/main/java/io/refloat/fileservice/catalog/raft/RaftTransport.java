@@ -1,11 +1,11 @@
 package io.refloat.fileservice.catalog.raft;
 
-import java.util.Optional;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.RaftMessage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
@@ -38,10 +38,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final RaftPeers peers;
   private final Consumer<Exception> onLogFailure;
   private final EarlyElection early;
- private final Candidacy candidacy = new Candidacy();
+  private final Candidacy candidacy = new Candidacy();
 
   RaftTransport(RaftPeers peers, EarlyElection early, Consumer<Exception> onLogFailure) {
- this.early = early;
+    this.early = early;
     this.peers = peers;
     this.onLogFailure = onLogFailure;
   }

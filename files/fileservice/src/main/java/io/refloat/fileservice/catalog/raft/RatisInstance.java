@@ -83,7 +83,7 @@ final class RatisInstance implements AutoCloseable {
     this.nonce = new VoteNonce(peers.environment().secureRandom());
     this.syncedTerm = new AtomicLong(disk.standing().last().term());
     this.early = new EarlyElection(peers, this::term, this::stand);
- this.server =
+    this.server =
         RaftServer.newBuilder()
             .setServerId(RaftNames.idOf(peers.self()))
             .setGroup(RaftGroup.valueOf(RaftNames.GROUP, RaftNames.peersOf(firstMembers)))
@@ -95,7 +95,7 @@ final class RatisInstance implements AutoCloseable {
             .build();
     try {
       this.division = server.getDivision(RaftNames.GROUP);
-      
+
       RaftTuning.standAgainSoon(division);
       if (members.size() != 1) {
         RaftTuning.follow(
@@ -185,7 +185,9 @@ final class RatisInstance implements AutoCloseable {
     }
   }
 
-  /** For a trial vote, which would be refused if it came before our own call had gone unanswered. */
+  /**
+   * For a trial vote, which would be refused if it came before our own call had gone unanswered.
+   */
   void checkOnLeader() throws InterruptedException {
     leader().ifPresent(this::suspect);
     early.awaitEndOfDoubt();

@@ -109,10 +109,15 @@ public interface CatalogChange {
   private static CatalogChange fence(FenceRequest request) {
     String path = CatalogWire.path(request.getPath());
     SegmentId idIfFree = SegmentId.of(request.getIdIfFree());
-    return state ->
-        request.getMustExist() && state.namespace().lookup(path) == null
-            ? replyWithoutLog(Outcome.NOT_FOUND)
-            : replyWithLog(state.namespace().fence(path, idIfFree), state, path);
+    return state -> {
+      boolean isFree = state.namespace().lookup(path) == null;
+      if (request.getOnlyOnce() && !isFree) {
+        state.namespace().spend(idIfFree);
+      }
+      return request.getMustExist() && isFree
+          ? replyWithoutLog(Outcome.NOT_FOUND)
+          : replyWithLog(state.namespace().fence(path, idIfFree), state, path);
+    };
   }
 
   private static CatalogChange endLogs(EndLogsRequest request) {

@@ -166,6 +166,13 @@ public final class Namespace {
     };
   }
 
+  /** Sees to it that an id which is not registered never will be. */
+  synchronized void spend(SegmentId id) {
+    if (ids.isUsable(id)) {
+      ids.drop(id);
+    }
+  }
+
   synchronized Outcome seal(String path, SegmentId logId, List<Sealed> seals) {
     StoredLog log = logOf(path, logId);
     if (log == null) {

@@ -81,8 +81,7 @@ final class CatalogHost extends StorageHost implements GroupView {
     var routes = new Routes();
     service.addTo(routes);
     var _ = settings.directory().toFile().mkdirs();
-    new LengthKeeper(process, new UnrecordedLengths(), disk(), settings.directory())
-        .addTo(routes);
+    new LengthKeeper(process, new UnrecordedLengths(), disk(), settings.directory()).addTo(routes);
     process.network().listen(settings.listen(), routes);
     while (true) {
       process.sleep(LOOK_EVERY);

@@ -1,6 +1,5 @@
 package io.refloat.drill.simulated.files;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.WaitTimes;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A fixed stretch of seeds. {@code refloat drill simulation --file-service} runs fresh ones. */
@@ -24,7 +24,8 @@ class FileServiceRunTest {
 
   @ParameterizedTest
   @CsvSource({"0, OLDEST", "1, OLDEST", "2, OLDEST", "3, RISING", "4, RISING", "5, RISING"})
-  void soTheyDoBeforeAndDuringAnUpgrade(long seed, FileServiceRun.Versions versions) throws IOException {
+  void soTheyDoBeforeAndDuringAnUpgrade(long seed, FileServiceRun.Versions versions)
+      throws IOException {
     assertThat(run(seed, versions).acknowledgedWrites()).isPositive();
   }
 
@@ -45,7 +46,8 @@ class FileServiceRunTest {
     return run(seed, FileServiceRun.Versions.NEWEST);
   }
 
-  private static FileServiceRun.Result run(long seed, FileServiceRun.Versions versions) throws IOException {
+  private static FileServiceRun.Result run(long seed, FileServiceRun.Versions versions)
+      throws IOException {
     return FileServiceRun.of(seed, versions, new WaitTimes(), new WaitTimes());
   }
 }

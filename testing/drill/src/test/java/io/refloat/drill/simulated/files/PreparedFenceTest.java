@@ -1,17 +1,20 @@
 package io.refloat.drill.simulated.files;
 
-import java.time.Duration;
-import io.refloat.storage.FencedLog;
-import java.util.List;
-import io.refloat.storage.LogWriter;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.refloat.storage.StoragePath;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.group.Command;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparedFenceTest {
   private static final StoragePath LOG = new StoragePath("log");
@@ -20,7 +23,10 @@ class PreparedFenceTest {
 
   @Test
   void theFenceOfADeadWritersLogIsThenOneCommand() {
-    RepairScenario.runAtNewest(scratch, 5, 10,
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        10,
         it -> {
           LogWriter writer = it.startLog(LOG, 5);
           it.service.clients.getLast().pause();
@@ -41,7 +47,10 @@ class PreparedFenceTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void aWriterThatLivesGoesOnAndLosesNothing(int racks) {
-    RepairScenario.runAtNewest(scratch, racks, racks,
+    RepairScenario.runAtNewest(
+        scratch,
+        racks,
+        racks,
         it -> {
           LogWriter writer = it.startLog(LOG, 0);
           for (int entry = 0; entry < 100; entry++) {
@@ -58,9 +67,30 @@ class PreparedFenceTest {
 
   @Test
   void aMissingLogsNameStaysFree() {
-    RepairScenario.run(scratch, 3, 3,
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
         it -> {
           assertThat(it.client.prepareFence(LOG)).isEmpty();
+          assertThat(it.client.list("", "", 9)).isEmpty();
+        });
+  }
+
+  @Test
+  void aLateTwinOfAFenceDoesNotBringADeletedLogBack() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.startLog(LOG, 1);
+          it.client.delete(LOG);
+          Command fence =
+              it.service.consensus.log().filter(Command::hasEndLogs).findFirst().orElseThrow();
+
+          it.service.catalog.call(CatalogGrpc.getEndLogsMethod(), fence.getEndLogs(), SECOND);
+
           assertThat(it.client.list("", "", 9)).isEmpty();
         });
   }
@@ -69,10 +99,16 @@ class PreparedFenceTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aSealThatMustCopyItsSegmentDoesNotWaitOutAHungDisk(int hung) {
-    RepairScenario.run(scratch, 3, 3,
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
         it -> {
           LogWriter writer = it.startLog(LOG, 5);
-          it.service.fileNodes.subList(1, 3).forEach(node -> it.service.simulation.links().cut("client-2", node.name));
+          it.service
+              .fileNodes
+              .subList(1, 3)
+              .forEach(node -> it.service.simulation.links().cut("client-2", node.name));
           var _ = writer.append(new byte[1]);
           it.driver.sleep(Duration.ofMillis(20));
           it.service.clients.getLast().pause();
