@@ -74,7 +74,8 @@ final class EarlyElection {
   /** Returns once the leader has had its turn to answer. */
   void awaitEndOfDoubt() throws InterruptedException {
     Doubt now = doubt.get();
-    if (now != null && untilGivenUp(now) instanceof Duration left && left.isPositive()) {
+    Duration left = now == null ? Duration.ZERO : untilGivenUp(now);
+    if (left.isPositive()) {
       peers.environment().sleep(left);
     }
   }
