@@ -119,7 +119,7 @@ final class RunMaker {
     Horizons horizons = history.horizons();
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
       return format.make(
-          context.layout(0),
+          context.layout(0).forARun(),
           after,
           depth,
           writer ->

@@ -89,10 +89,10 @@ final class CellBlockBuilder {
    * have to repeat the key of its last cell, so long keys get larger blocks.
    */
   boolean endsBefore(StoredCell next) {
-    if (cells.size() < layout.blockBytes()) {
+    if (cells.size() < layout.cellBlockBytes()) {
       return false;
     }
-    int usual = layout.blockBytes() * (suitsColumns() ? LONGER_BY_COLUMNS : 1);
+    int usual = layout.cellBlockBytes() * (suitsColumns() ? LONGER_BY_COLUMNS : 1);
     StoredCell last = cells.last();
     int keyBytes = last.rowTo() - last.rowFrom() + last.columnBytes() - last.valueBytes();
     return cells.size() >= (next.hasRowOf(last) ? 2 * usual : usual)

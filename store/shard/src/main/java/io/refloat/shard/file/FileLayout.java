@@ -12,8 +12,10 @@ import java.util.function.Predicate;
  * @param blockBytes of a block of cells, before compression
  * @param compacted it is made of other files, and so will last
  * @param format as the footer gives it
+ * @param division blocks of cells are so many times smaller, and a section has as many times more
  */
-public record FileLayout(int blockBytes, boolean large, boolean compacted, int format) {
+public record FileLayout(int blockBytes, boolean large, boolean compacted, int format, int division) {
+  private static final int DIVISION_IN_A_RUN = 4;
   private static final int LARGE_FILE_BLOCKS = 1 << 10;
   private static final int MOST_BITS_PER_ROW = 10;
   private static final int FEWEST_BITS_PER_ROW = 4;
@@ -23,14 +25,22 @@ public record FileLayout(int blockBytes, boolean large, boolean compacted, int f
 
   /** In the newest format. */
   public FileLayout(int blockBytes, boolean large) {
-    this(blockBytes, large, large, Footer.FORMAT);
+    this(blockBytes, large, large, Footer.FORMAT, 1);
   }
 
   /** In the newest format that every node can read. */
   public FileLayout allowedBy(Predicate<ClusterVersion> version) {
     return version.test(ClusterVersion.V6)
         ? this
-        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5);
+        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5, division); }
+
+  /** A shard has some ten runs, and an heir's first scan fetches a block of every one. */
+  public FileLayout forARun() {
+    return new FileLayout(blockBytes, large, compacted, format, DIVISION_IN_A_RUN);
+  }
+
+  int cellBlockBytes() {
+    return Math.ceilDiv(blockBytes, division);
   }
 
   boolean isOfVersion5() {
@@ -42,8 +52,7 @@ public record FileLayout(int blockBytes, boolean large, boolean compacted, int f
     return new FileLayout(
         blockBytes,
         inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes,
-        inputBytes > 0,
-        Footer.FORMAT);
+        inputBytes > 0, Footer.FORMAT, 1);
   }
 
   /** For what comes from memory. */
@@ -57,7 +66,7 @@ public record FileLayout(int blockBytes, boolean large, boolean compacted, int f
   }
 
   int blocksPerSection() {
-    return large ? 64 : 128;
+    return (large ? 64 : 128) * division;
   }
 
   int filterBitsPerRow(long sectionBytes, int rows) {
