@@ -30,6 +30,9 @@ final class HedgedRead {
   /** Under half a region of G1's, so that a reply is an ordinary short-lived array. */
   static final int MAX_BYTES = 1536 << 10;
 
+  /** A copy that keeps answering other reads is given up to so many times the usual limit. */
+  private static final int MOST_LIMITS = 4;
+
   private final NodeDirectory nodes;
   private final CopyLocations locations;
   private final SegmentId segment;
@@ -72,13 +75,19 @@ final class HedgedRead {
 
   /** Fails with {@code CORRUPT} only if every copy is missing or damaged. */
   Found await() {
+    int limits = 1;
     while (!answers.isExhausted()) {
       Duration limit =
           nodes
               .health()
               .readLimit(unasked.peekFirst(), Math.min(part.limit - part.offset, MAX_BYTES));
       Optional<Answer<FileNodeInfo, ReadReply>> answer =
-          answers.next(limit.minus(nodes.environment().since(lastAskedNanos)));
+          answers.next(limit.multipliedBy(limits).minus(nodes.environment().since(lastAskedNanos)));
+      if (answer.isEmpty() && limits < MOST_LIMITS && isInAMovingQueue(limit)) {
+        limits++;
+        continue;
+      }
+      limits = 1;
       Optional<Found> found = answer.flatMap(this::verify);
       if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
@@ -95,6 +104,11 @@ final class HedgedRead {
     throw new StorageException(
         copiesNotKnownBad == 0 ? Reason.CORRUPT : Reason.UNAVAILABLE,
         "cannot read segment " + segment + " at " + part.offset + ": " + failures);
+  }
+
+  /** In a burst most reads wait behind others, and to ask twice would double the burst. */
+  private boolean isInAMovingQueue(Duration limit) {
+    return answers.awaited().stream().anyMatch(it -> nodes.health().hasReadWithin(it, limit));
   }
 
   /**

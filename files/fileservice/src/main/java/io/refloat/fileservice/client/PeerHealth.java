@@ -121,6 +121,11 @@ final class PeerHealth {
         .plusNanos(READ_NANOS_PER_BYTE * bytes);
   }
 
+  boolean hasReadWithin(FileNodeInfo node, Duration time) {
+    Latency own = readsByNode.get(node.name());
+    return own != null && environment.since(own.atNanos).compareTo(time) < 0;
+  }
+
   void recordRead(FileNodeInfo node, Duration took) {
     long now = environment.nanos();
     readsByNode.compute(node.name(), (_, own) -> latencyOf(own).with(took.toNanos(), now));

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadQueue {
 
   private static final int CALLS_AT_ONCE = 2;
-  private static final int READS_PER_CALL = 32;
+  private static final int READS_PER_CALL = 128;
+  private static final int FULL_CALL_BYTES = 1 << 20;
   private static final int SMALL_BYTES = 128 << 10;
 
   private final Network network;
@@ -45,7 +46,7 @@ final class ReadQueue {
 
   /** Ends as a call of {@code Read} would. A read that is cancelled while it waits is not sent. */
   CompletableFuture<ReadReply> read(ReadRequest request) {
-    if (request.getLimit() - request.getOffset() > SMALL_BYTES) {
+    if (bytesOf(request) > SMALL_BYTES) {
       return network.call(node, WireBytes.READ, request, timeout);
     }
     var read = new Read(request, new CompletableFuture<>());
@@ -54,6 +55,10 @@ final class ReadQueue {
     }
     sendIfThereIsRoom();
     return read.reply();
+  }
+
+  private static long bytesOf(ReadRequest request) {
+    return request.getLimit() - request.getOffset();
   }
 
   private void sendIfThereIsRoom() {
@@ -70,11 +75,13 @@ final class ReadQueue {
 
   private synchronized List<Read> beginCall() {
     var reads = new ArrayList<Read>();
-    while (!waiting.isEmpty() && reads.size() < READS_PER_CALL) {
+    long bytes = 0;
+    while (!waiting.isEmpty() && reads.size() < READS_PER_CALL && bytes < FULL_CALL_BYTES) {
       if (waiting.element().reply().isDone()) {
         waiting.remove();
       } else if (calls < CALLS_AT_ONCE) {
         reads.add(waiting.remove());
+        bytes += bytesOf(reads.getLast().request());
       } else {
         break;
       }

@@ -31,6 +31,9 @@ public record CheckpointPolicy(long bytes, Duration interval) {
 
   private static final int LONGEST_TAIL_IN_ROUNDS = 8;
 
+  /** Every heir reads all of a tail, at some 6 ms of processor time for each MB. */
+  private static final long SHORT_TAIL_BYTES = 2 << 20;
+
   public CheckpointPolicy {
     if (bytes < 0) {
       throw new IllegalArgumentException("the size at which to split ahead cannot be negative");
@@ -50,7 +53,7 @@ public record CheckpointPolicy(long bytes, Duration interval) {
    * and by next to nothing while the tail is short.
    */
   static boolean mayYield(long tailBytes, long intervalsWaited) {
-    return tailBytes < DEFAULT.bytes && intervalsWaited < MOST_INTERVALS;
+    return tailBytes < SHORT_TAIL_BYTES && intervalsWaited < MOST_INTERVALS;
   }
 
   /** {@code growth} is what the last interval has added to the tail. */

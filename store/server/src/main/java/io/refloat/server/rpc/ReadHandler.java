@@ -208,7 +208,8 @@ public final class ReadHandler {
           awaited.add(it.durable());
         }
       }
-      CompletableFuture<Boolean> all = awaited.isEmpty() ? confirmation() : lease.confirmByAppend();
+      CompletableFuture<Boolean> all =
+          awaited.isEmpty() ? confirmation() : lease.confirmByAppend(confirmedAhead == null);
       for (CompletableFuture<Boolean> horizon : awaited) {
         all = all.thenCompose(yes -> yes ? horizon : completedFuture(false));
       }

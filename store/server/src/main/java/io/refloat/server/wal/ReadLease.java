@@ -68,9 +68,15 @@ public final class ReadLease {
     return lengthNanos == 0 ? confirm() : null;
   }
 
-  /** The same for a read that has queued an edit, so that one trip to storage serves for both. */
-  public CompletableFuture<Boolean> confirmByAppend() {
-    confirmations.askForClocks();
+  /**
+   * The same for a read that has queued an edit, so that one trip to storage serves for both.
+   *
+   * @param needsClocks unless {@link #confirmAhead} has asked for them
+   */
+  public CompletableFuture<Boolean> confirmByAppend(boolean needsClocks) {
+    if (needsClocks) {
+      confirmations.askForClocks();
+    }
     return confirmations.append();
   }
 }

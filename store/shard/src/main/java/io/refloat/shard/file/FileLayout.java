@@ -14,7 +14,8 @@ import java.util.function.Predicate;
  * @param format as the footer gives it
  * @param division blocks of cells are so many times smaller, and a section has as many times more
  */
-public record FileLayout(int blockBytes, boolean large, boolean compacted, int format, int division) {
+public record FileLayout(
+    int blockBytes, boolean large, boolean compacted, int format, int division) {
   private static final int DIVISION_IN_A_RUN = 4;
   private static final int LARGE_FILE_BLOCKS = 1 << 10;
   private static final int MOST_BITS_PER_ROW = 10;
@@ -32,7 +33,8 @@ public record FileLayout(int blockBytes, boolean large, boolean compacted, int f
   public FileLayout allowedBy(Predicate<ClusterVersion> version) {
     return version.test(ClusterVersion.V6)
         ? this
-        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5, division); }
+        : new FileLayout(blockBytes, large, compacted, Footer.FORMAT_OF_VERSION_5, division);
+  }
 
   /** A shard has some ten runs, and an heir's first scan fetches a block of every one. */
   public FileLayout forARun() {
@@ -52,7 +54,9 @@ public record FileLayout(int blockBytes, boolean large, boolean compacted, int f
     return new FileLayout(
         blockBytes,
         inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes,
-        inputBytes > 0, Footer.FORMAT, 1);
+        inputBytes > 0,
+        Footer.FORMAT,
+        1);
   }
 
   /** For what comes from memory. */
