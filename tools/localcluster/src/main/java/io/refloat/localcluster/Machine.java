@@ -50,12 +50,12 @@ public record Machine(int cores, long memoryMib) {
     // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
     boolean crowded = nodes > cores;
     // In a large crowd some nodes are always busier than the rest, and can use what those leave.
-    int inACrowd = nodes >= MANY_NODES ? 4 : 2;
+    int leastLoops = crowded && nodes >= MANY_NODES ? 2 : 1;
     int processors =
-        Math.min(cores, crowded ? inACrowd : Math.clamp(2L * cores / alike, 4, 8));
+        Math.min(cores, crowded ? 2 * leastLoops : Math.clamp(2L * cores / alike, 4, 8));
     long heapMib = heapMib(role, alike);
     var options =
-        commonOptions(processors, Math.clamp(cores / nodes, 1, processors));
+        commonOptions(processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
     // The quick compiler alone gets a fifth of this, and a collection whenever a sixth is used.
     options.add("-XX:ReservedCodeCacheSize=240m");
