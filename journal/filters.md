@@ -33,7 +33,7 @@ It is compiled by the read that uses it and charged to that read's memory, so a 
 - **A limit for each family** exists because Bigtable orders families by name, and we by age. The first n of each family hold the first n in either order.
 - **Values are tested after versions are counted**, so that a condition on the newest value is not met by an older one. With all versions the other meaning can be had.
 - **`--key-regex` searches**, as grep and HBase's comparator do, and its dot matches a newline: binary keys have that byte, and a dot that missed it would drop one row in 256. Gateways keep Bigtable's meaning.
-- **Old servers** refuse any field that they do not know. A gateway that sent new ones in the middle of an upgrade would fail reads that worked, so it waits until the cluster's status shows version 7.
+- **Old servers** refuse any field that they do not know. A gateway that sent new ones in the middle of an upgrade would fail reads that worked, so it waits until it has heard that version 7 is active.
 
 ## Tests
 

@@ -65,6 +65,9 @@ public final class Scanner implements Iterable<Row> {
 
   private @Nullable Offer lastOffer;
 
+  /** The reply to the next request, if that has been sent already. */
+  private @Nullable CompletableFuture<ScanReply> ahead;
+
   /** A page, which moves the position when it arrives, and the future that its caller was given. */
   private record Offer(CompletableFuture<List<Row>> page, CompletableFuture<List<Row>> given) {
     /** Whether it has come or may yet, and its caller has cancelled or completed the future. */
@@ -152,11 +155,32 @@ public final class Scanner implements Iterable<Row> {
             () -> nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run));
     try {
       RefloatException.await(page, false);
+      fetchAhead();
     } finally {
       // After an interrupt, the rows are either taken here or left for the next call.
       page.cancel(false);
       page.thenAccept(fetched::addAll);
     }
+  }
+
+  /**
+   * After a full page, the server reads the next while the caller works. That is one request, so a
+   * scanner that is left costs no more.
+   */
+  private void fetchAhead() {
+    ByteString from = position;
+    if (from != null && ahead == null && cut == null && !lastPageWasShort) {
+      ahead = router.awaited().scansWithOneTimeout(table).send(requestFrom(from));
+    }
+  }
+
+  private CompletableFuture<ScanReply> replyTo(ScanRequest request, RowTransport.Scans scans) {
+    CompletableFuture<ScanReply> sent = ahead;
+    ahead = null;
+    // It may have timed out while nobody was waiting.
+    return sent == null
+        ? scans.send(request)
+        : sent.exceptionallyCompose(failure -> scans.send(request));
   }
 
   /** Continues from where the scanner stands, and blocks for each page. */
@@ -198,8 +222,7 @@ public final class Scanner implements Iterable<Row> {
       return;
     }
     ScanRequest request = requestFrom(from);
-    scans
-        .send(request)
+    replyTo(request, scans)
         .thenApply(reply -> advance(from, request, reply))
         .whenComplete(
             (rows, failure) -> {

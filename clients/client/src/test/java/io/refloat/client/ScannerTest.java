@@ -99,6 +99,40 @@ class ScannerTest {
   }
 
   @Test
+  void oneFullPageIsFetchedAheadAndItsTimeoutDoesNotRunWhileNobodyWaits() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var asked = new ArrayList<Integer>();
+          Server server = serverOfCells(cluster);
+          server.onScan =
+              request -> {
+                ByteString key = request.getRange().getStart().concat(copyFromUtf8("a"));
+                asked.add(key.size());
+                var reply = ScanReply.newBuilder().setResumeAt(key.concat(copyFromUtf8("a")));
+                reply
+                    .addRowsBuilder()
+                    .setKey(key)
+                    .addCellsBuilder()
+                    .setValue(ByteString.copyFrom(new byte[100_000]));
+                return reply.build();
+              };
+          var rows = cluster.table().scan(Scan.all()).iterator();
+
+          assertThat(rows.next().key().size()).isOne();
+          simulation.driver().sleep(Duration.ofSeconds(1));
+          assertThat(asked).containsExactly(1, 3);
+
+          server.node.pause();
+          assertThat(rows.next().key().size()).isEqualTo(3);
+          simulation.driver().sleep(Duration.ofMinutes(3));
+          server.node.resume();
+          assertThat(rows.next().key().size()).isEqualTo(5);
+        });
+  }
+
+  @Test
   void aScanOfNoRangesHasNoRows() {
     withTable(table -> assertThat(read(table, Scan.all().where(Keys.ALL.in(List.of())))).isEmpty());
   }

@@ -123,21 +123,21 @@ public final class BigtablePlugin implements GatewayPlugin {
   }
 
   /**
-   * Asks until the cluster is at this build's version. From then on it need not: rows go straight
-   * to the servers, and keep flowing without a coordinator.
+   * Once is enough: rows go straight to the servers, and keep flowing without a coordinator. Their
+   * replies tell of any later version.
    */
   private static void reach(
       RefloatClient client, VersionGate version, Environment environment, AtomicBoolean reached) {
     try {
-      do {
+      while (!reached.get()) {
         try {
           var _ = version.learn(new ClusterVersion(client.admin().status().getClusterVersion()));
           reached.set(true);
         } catch (RefloatException e) {
           log.warn("Waiting for a coordinator: {}", e.getMessage());
+          environment.sleep(Timeouts.DEFAULT.call());
         }
-        environment.sleep(Timeouts.DEFAULT.call());
-      } while (!reached.get() || !version.allows(version.supported().newest()));
+      }
     } catch (InterruptedException _) {
       // The gateway is stopping.
     }

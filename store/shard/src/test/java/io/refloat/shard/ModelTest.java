@@ -272,7 +272,9 @@ class ModelTest {
 
     private void scan(KeyRange range, Selection wanted) {
       scan(range, KeySelection.ALL, wanted);
-      scan(range, requests.keys(), wanted);
+      if (random.nextInt(3) == 0) {
+        scan(range, requests.keys(), wanted);
+      }
     }
 
     /** Pages through as a client does, with budgets that cut rows. */

@@ -334,6 +334,19 @@ public final class StoredCell implements Comparable<StoredCell> {
     return bytes == other.bytes;
   }
 
+  public boolean hasColumn(int wantedFamily, byte[] qualifier) {
+    if (family != wantedFamily || qualifierTo - qualifierFrom != qualifier.length) {
+      return false;
+    }
+    // Neighbouring qualifiers differ at their ends.
+    for (int at = qualifier.length - 1; at >= 0; at--) {
+      if (qualifierArray[qualifierFrom + at] != qualifier[at]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean hasQualifierOf(StoredCell other) {
     return compareQualifiers(other) == 0;
   }

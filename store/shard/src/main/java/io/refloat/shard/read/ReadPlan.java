@@ -93,6 +93,12 @@ public final class ReadPlan {
     return entry == null ? null : entry.getValue();
   }
 
+  boolean takesEveryColumnOf(Part part) {
+    return part.qualifiers() == null
+        && selection.qualifiers().equals(KeyRange.ALL)
+        && filters().qualifierPattern() == null;
+  }
+
   /** The first wanted qualifier of a family that is not below this one, or null if none is. */
   byte @Nullable [] qualifierFrom(Part part, byte[] qualifier) {
     KeyRange range = selection.qualifiers();

@@ -150,51 +150,71 @@ final class RowReader {
       cursor.seek(resumeAt);
     }
     var versions = new VersionFilter(part.family());
+    boolean takesAll = plan.takesEveryColumnOf(part);
     StoredCell cell;
     while (!isDone() && hasRoomIn(family) && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();
       byte[] qualifier = cell.copyQualifier();
-      byte[] named = plan.qualifierFrom(part, qualifier);
-      byte[] wanted = named == null ? null : matcher.qualifierFrom(named);
+      byte[] wanted = takesAll ? qualifier : wantedFrom(part, qualifier);
       if (wanted == null) {
         return;
       }
       if (!Arrays.equals(wanted, qualifier)) {
         cursor.seek(row.beforeColumn(family, wanted));
-      } else if (!matcher.acceptsQualifier(qualifier)) {
-        cursor.seek(cell.afterScopeOf(CellType.DELETE_COLUMN));
-      } else {
-        StoredCell end = cell.afterScopeOf(CellType.DELETE_COLUMN);
-        var column = new Column(part.family().name(), qualifier);
+        continue;
+      }
+      if (matcher.acceptsQualifier(qualifier)) {
         versions.beginColumn();
         int before = cells.size();
-        readVersions(part, versions, column, end, passTombstones(CellType.DELETE_COLUMN, deleted));
-        if (cells.size() > before) {
-          columns++;
-        }
-        cursor.seek(end);
+        readVersions(part, versions, new Column(part.family().name(), qualifier), deleted);
+        columns += cells.size() > before ? 1 : 0;
+      } else {
+        leaveColumn(family, qualifier);
       }
     }
   }
 
-  /** A full row is cut only once it is known to have a further cell to return. */
+  private byte @Nullable [] wantedFrom(ReadPlan.Part part, byte[] qualifier) {
+    byte[] named = plan.qualifierFrom(part, qualifier);
+    return named == null ? null : matcher.qualifierFrom(named);
+  }
+
+  /** Most columns have one cell, so a key to seek to is made only if a step is not enough. */
+  private void leaveColumn(int family, byte[] qualifier) {
+    cursor.next();
+    StoredCell cell = inColumn(family, qualifier);
+    if (cell != null) {
+      cursor.seek(cell.afterScopeOf(CellType.DELETE_COLUMN));
+    }
+  }
+
+  private @Nullable StoredCell inColumn(int family, byte[] qualifier) {
+    StoredCell cell = cursor.current();
+    return cell != null && cell.hasColumn(family, qualifier) && cell.hasRowOf(row) ? cell : null;
+  }
+
+  /**
+   * Leaves the cursor after the column, unless the row is cut. A full row is cut only once it is
+   * known to have a further cell to return.
+   */
   private void readVersions(
-      ReadPlan.Part part, VersionFilter versions, Column column, StoredCell end, Sequence deleted) {
+      ReadPlan.Part part, VersionFilter versions, Column column, Sequence familyDeleted) {
+    Sequence deleted = passTombstones(CellType.DELETE_COLUMN, familyDeleted);
+    int family = part.family().id();
     long returnedFrom = returnedFrom(part, column);
     long bytesBefore = bytes;
     int taken = 0;
     int first = cells.size();
     boolean full = isFull();
     StoredCell cell;
-    while ((cell = cursor.current()) != null
-        && cell.compareTo(end) < 0
+    while ((cell = inColumn(family, column.qualifier())) != null
         && !plan.isTooOld(part, cell.timestamp())) {
       noteMoves();
       Sequence sequence = cell.sequence();
       changed |= asOf.isBefore(sequence);
       if (sequence.isBefore(deleted)) {
         deadCells++;
-        cursor.nextAfterHidden(deleted, end);
+        cursor.nextAfterHidden(deleted, cell.afterScopeOf(CellType.DELETE_COLUMN));
         continue;
       }
       if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
@@ -207,7 +227,7 @@ final class RowReader {
               plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
           cut = full || cutWithinColumn;
           if (cut) {
-            break;
+            return;
           }
           count(cell.family());
           take(column, cell);
@@ -218,6 +238,9 @@ final class RowReader {
         break;
       }
       cursor.next();
+    }
+    if (cell != null) {
+      leaveColumn(family, column.qualifier());
     }
   }
 
@@ -263,8 +286,8 @@ final class RowReader {
 
   /** Passes any tombstones of a kind here, and returns the latest of them and {@code deleted}. */
   private Sequence passTombstones(CellType kind, Sequence deleted) {
-    StoredCell cell = inRow();
-    if (cell == null || cell.kind() != kind) {
+    StoredCell cell = cursor.current();
+    if (cell == null || cell.kind() != kind || !cell.hasRowOf(row)) {
       return deleted;
     }
     deadCells++;

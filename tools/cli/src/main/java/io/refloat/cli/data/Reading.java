@@ -114,11 +114,22 @@ final class Reading {
   /** Prints cells as they come, and returns how many there were. */
   long print(Table table, Scan scan, Output output) {
     long count = 0;
+    var lines = new TsvPrinter(versions != null);
+    boolean asTsv = tsv && !keysOnly && !output.json();
     try {
       for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells()))) {
         String key = escape(row.key());
+        PrintStream out = output.stream();
         for (Cell cell : row.cells()) {
-          print(key, cell, count++, output);
+          if (asTsv) {
+            lines.print(key, cell, out);
+          } else {
+            print(key, cell, count == 0, output);
+          }
+          if (++count % CELLS_BETWEEN_CHECKS == 0 && out.checkError()) {
+            throw new CommandFailure(
+                "cannot write the output: its disk is full, or its reader has left");
+          }
         }
       }
     } finally {
@@ -132,7 +143,7 @@ final class Reading {
     return count;
   }
 
-  private void print(String key, Cell cell, long position, Output output) {
+  private void print(String key, Cell cell, boolean isFirst, Output output) {
     var printed =
         new PrintedCell(
             key,
@@ -142,23 +153,14 @@ final class Reading {
     PrintStream out = output.stream();
     if (output.json()) {
       out.print(
-          (position == 0 ? "[\n" : ",\n")
-              + Output.toJson(keysOnly ? new PrintedKey(key) : printed));
+          (isFirst ? "[\n" : ",\n") + Output.toJson(keysOnly ? new PrintedKey(key) : printed));
     } else if (keysOnly) {
       out.println(key);
-    } else if (tsv) {
-      // Without their timestamps, an import would take the versions of a cell for one.
-      String mark = cell.picked() ? CellLines.PICKED : "";
-      String end = versions != null ? "\t@" + cell.timestampMicros() + mark + "\n" : "\n";
-      out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + end);
     } else {
       Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);
       String value =
           looksLikeCounter(cell.value()) ? cell.counter() + " (counter)" : printed.value();
       out.println(printed.row() + "  " + printed.column() + "  " + time + "  " + value);
-    }
-    if (position % CELLS_BETWEEN_CHECKS == CELLS_BETWEEN_CHECKS - 1 && out.checkError()) {
-      throw new CommandFailure("cannot write the output: its disk is full, or its reader has left");
     }
   }
 

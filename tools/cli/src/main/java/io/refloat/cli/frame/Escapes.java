@@ -1,9 +1,11 @@
 package io.refloat.cli.frame;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.text.TextLines;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
@@ -12,34 +14,58 @@ import java.util.HexFormat;
  * {@code \xNN}.
  */
 public final class Escapes {
+  public static final int MOST_BYTES_PER_BYTE = 4;
+
   private static final String ESCAPED_MARK = "\\xef\\xbb\\xbf";
 
   private Escapes() {}
 
   public static String escape(ByteString bytes) {
+    var text = ByteBuffer.allocate(MOST_BYTES_PER_BYTE * bytes.size());
+    escapeInto(text, bytes);
+    return new String(text.array(), 0, text.position(), UTF_8);
+  }
+
+  /** The same as UTF-8, into a buffer that has {@link #MOST_BYTES_PER_BYTE} left for each byte. */
+  public static void escapeInto(ByteBuffer out, ByteString bytes) {
     boolean isText = bytes.isValidUtf8();
-    String text = isText ? bytes.toStringUtf8() : bytes.toString(ISO_8859_1);
-    var escaped = new StringBuilder(text.length());
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      switch (c) {
-        case '\\' -> escaped.append("\\\\");
-        case '\t' -> escaped.append("\\t");
-        case '\n' -> escaped.append("\\n");
-        case '\r' -> escaped.append("\\r");
-        case TextLines.BYTE_ORDER_MARK -> escaped.append(ESCAPED_MARK);
-        default -> {
-          if (Character.isISOControl(c) || (c > 0x7f && !isText)) {
-            // In UTF-8, a control character beyond ASCII is this byte and then its own number.
-            escaped.append(c > 0x7f && isText ? "\\xc2" : "");
-            escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) c));
-          } else {
-            escaped.append(c);
-          }
-        }
+    for (int at = 0, hexUntil = 0; at < bytes.size(); at++) {
+      byte next = bytes.byteAt(at);
+      if (at >= hexUntil) {
+        hexUntil = at + (next < 0 && !isText ? 1 : invisibleBytesAt(bytes, at));
+      }
+      char letter =
+          switch (next) {
+            case '\\' -> '\\';
+            case '\t' -> 't';
+            case '\n' -> 'n';
+            case '\r' -> 'r';
+            default -> at < hexUntil ? 'x' : 0;
+          };
+      if (letter == 0) {
+        out.put(next);
+      } else if (letter == 'x') {
+        out.putInt(
+            '\\' << 24
+                | 'x' << 16
+                | HexFormat.of().toHighHexDigit(next) << 8
+                | HexFormat.of().toLowHexDigit(next));
+      } else {
+        out.put((byte) '\\').put((byte) letter);
       }
     }
-    return escaped.toString();
+  }
+
+  /**
+   * The length of the control character or byte order mark that begins there in valid UTF-8, or 0.
+   */
+  private static int invisibleBytesAt(ByteString text, int at) {
+    return switch (text.byteAt(at)) {
+      case (byte) 0xc2 -> Character.isISOControl(text.byteAt(at + 1) & 0xff) ? 2 : 0;
+      case (byte) 0xef ->
+          text.byteAt(at + 1) == (byte) 0xbb && text.byteAt(at + 2) == (byte) 0xbf ? 3 : 0;
+      default -> text.byteAt(at) >= 0 && Character.isISOControl(text.byteAt(at)) ? 1 : 0;
+    };
   }
 
   /**

@@ -1,0 +1,60 @@
+package io.refloat.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.refloat.cli.frame.Escapes;
+import io.refloat.client.Cell;
+import java.io.PrintStream;
+import java.nio.ByteBuffer;
+
+/**
+ * Prints the lines that {@link CellLines} reads. An export has billions, so none becomes a string.
+ */
+final class TsvPrinter {
+  /** For the separators, and a timestamp with its marks. */
+  private static final int MOST_OTHER_BYTES = 32;
+
+  /** Without them, an import would take the versions of a cell for one. */
+  private final boolean withTimestamps;
+
+  /** Begins with {@code headBytes} of the last cell's key and family. */
+  private ByteBuffer line = ByteBuffer.allocate(0);
+
+  private int headBytes;
+  private String key = "";
+  private String family = "";
+
+  TsvPrinter(boolean withTimestamps) {
+    this.withTimestamps = withTimestamps;
+  }
+
+  void print(String escapedKey, Cell cell, PrintStream out) {
+    int rest =
+        Escapes.MOST_BYTES_PER_BYTE * (cell.qualifier().size() + cell.value().size())
+            + MOST_OTHER_BYTES;
+    if (!escapedKey.equals(key)
+        || !cell.family().equals(family)
+        || headBytes + rest > line.capacity()) {
+      beginLines(escapedKey, cell.family(), rest);
+    }
+    line.position(headBytes);
+    Escapes.escapeInto(line, cell.qualifier());
+    Escapes.escapeInto(line.put((byte) '\t'), cell.value());
+    if (withTimestamps) {
+      line.put(
+          ("\t@" + cell.timestampMicros() + (cell.picked() ? CellLines.PICKED : ""))
+              .getBytes(UTF_8));
+    }
+    line.put((byte) '\n');
+    out.write(line.array(), 0, line.position());
+  }
+
+  private void beginLines(String newKey, String newFamily, int rest) {
+    key = newKey;
+    family = newFamily;
+    byte[] head = (key + "\t" + family + ":").getBytes(UTF_8);
+    headBytes = head.length;
+    line = headBytes + rest > line.capacity() ? ByteBuffer.allocate(headBytes + rest) : line;
+    line.put(0, head);
+  }
+}
