@@ -14,6 +14,7 @@ import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.Remote;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -23,6 +24,7 @@ import io.refloat.protocol.control.InspectReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +43,8 @@ public final class LifetimeDrill implements Drill {
 
   /** Large rows make the fill quick, and what is at rest costs by its bytes. */
   private static final int ROW_BYTES_AT_REST = 1_000;
+
+  private static final long LINK_BYTES_PER_SECOND = 1_250_000_000;
 
   private final LifetimePlan plan;
   private final List<Outside> outside;
@@ -132,7 +136,7 @@ public final class LifetimeDrill implements Drill {
     History own = session.load().stopAndLook().history();
     var losses = new ArrayList<LossFigures>();
     for (Round round : rounds) {
-      losses.add(figuresOf(round, own, venue.load(), losses.isEmpty() ? 0 : dataMb));
+      losses.add(figuresOf(round, samples, own, venue.load(), losses.isEmpty() ? 0 : dataMb));
     }
     var figures =
         LifetimeFigures.of(
@@ -179,14 +183,27 @@ public final class LifetimeDrill implements Drill {
     return team.gather(topic, Long.class, own).stream().findFirst();
   }
 
-  private LossFigures figuresOf(Round round, History own, LoadPlan load, int dataMb)
+  private LossFigures figuresOf(
+      Round round, List<Sample> samples, History own, LoadPlan load, int dataMb)
       throws InterruptedException {
     RackOutage outage = round.outage();
+    Optional<Sample> worst =
+        samples.stream()
+            .filter(it -> it.atS() >= ClusterSampler.seconds(outage.faultNanos()))
+            .filter(it -> it.atS() <= ClusterSampler.seconds(outage.returnNanos()))
+            .max(Comparator.comparingLong(Sample::bytesMissing));
     return new LossFigures(
         round.rack(),
         ClusterSampler.seconds(outage.faultNanos()),
         ClusterSampler.seconds(outage.returnNanos()),
         secondsFrom(outage.faultNanos(), round.repaired()),
+        worst.map(Sample::bytesMissing).orElse(0L),
+        worst
+            .map(
+                it ->
+                    Units.ratio(
+                        it.bytesMissing(), Math.max(it.liveFileNodes(), 1) * LINK_BYTES_PER_SECOND))
+            .orElse(0.0),
         secondsFrom(outage.returnNanos(), round.balanced()),
         outage.figures(own, plan.shape(), load, dataMb, plan.options()));
   }

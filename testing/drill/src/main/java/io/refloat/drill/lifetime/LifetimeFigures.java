@@ -38,6 +38,8 @@ record LifetimeFigures(
    * One rack's loss and return.
    *
    * @param repairedS from the fault until all files had three copies without it; null if never
+   * @param repairedBytes the most that were missing meanwhile
+   * @param repairFloorS what those would take if every other file node fetched at 10 Gbit/s
    * @param balancedS from when it was told to return until all servers had 90% of their share
    */
   record LossFigures(
@@ -45,6 +47,8 @@ record LifetimeFigures(
       double faultAtS,
       double returnAtS,
       @Nullable Double repairedS,
+      long repairedBytes,
+      double repairFloorS,
       @Nullable Double balancedS,
       @JsonUnwrapped RackLossFigures measured) {}
 
