@@ -75,8 +75,9 @@ class LargeTableTest {
           for (int i = 0; i < 60; i++) {
             String key = "%05d~".formatted(4_066 + i);
             cluster.submit(i % 2 == 0 ? Ask.merge("big", key) : Ask.split("big", key));
-            if (i % 20 == 10) {
-              followers.add(new SimulatedFollower(cluster, "follower" + i, "big", i == 30));
+            if (i % 15 == 10) {
+              followers.add(new SimulatedFollower(cluster, "follower" + i, "big", i != 40));
+              cluster.sleep(Duration.ofMillis(i / 15 * 10L));
             }
           }
           cluster.sleep(Duration.ofSeconds(5));

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.shardmap;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.admin.Bookmark;
 import io.refloat.protocol.admin.WatchMapReply;
@@ -20,6 +22,7 @@ final class DeltaPageCache {
 
   // Guarded by this. By ticket; the one that was read longest ago comes first.
   private final LinkedHashMap<Long, Kept> kept = new LinkedHashMap<>();
+  private final Multiset<PackedPage> pages = HashMultiset.create();
   private long bytes;
 
   private record Kept(long ticket, ShardMapDelta news, long readNanos) {}
@@ -51,7 +54,8 @@ final class DeltaPageCache {
 
   /** A whole map of that table, of whatever version, that has been read lately. */
   synchronized Optional<ShardMapDelta> whole(long table) {
-    return find(it -> it.isWhole() && it.schema().getId() == table).map(Kept::news);
+    return find(it -> it.isWhole() && !it.isLayered() && it.schema().getId() == table)
+        .map(it -> read(it.ticket(), it.news()).news());
   }
 
   private synchronized Optional<ShardMapDelta> newsAt(Bookmark from) {
@@ -67,9 +71,13 @@ final class DeltaPageCache {
     if (present.isPresent()) {
       return read(present.get().ticket(), present.get().news());
     }
-    bytes += news.weight();
+    news.pages().forEach(page -> bytes += pages.add(page, 1) == 0 ? page.weight : 0);
     while (!kept.isEmpty() && (bytes > MOST_BYTES || isUnread(kept.firstEntry().getValue()))) {
-      bytes -= kept.pollFirstEntry().getValue().news().weight();
+      kept.pollFirstEntry()
+          .getValue()
+          .news()
+          .pages()
+          .forEach(page -> bytes -= pages.remove(page, 1) == 1 ? page.weight : 0);
     }
     return read(environment.random().nextLong(), news);
   }

@@ -13,11 +13,27 @@ import java.util.stream.Stream;
  *
  * @param since 0 for the whole map
  * @param counters the cluster's, at that version
+ * @param isLayered later pages replace shards of earlier ones, so it is no plain listing
  */
 record ShardMapDelta(
-    TableSchema schema, long since, long version, IdCounters counters, List<PackedPage> pages) {
+    TableSchema schema,
+    long since,
+    long version,
+    IdCounters counters,
+    List<PackedPage> pages,
+    boolean isLayered) {
   /** A reply ends with the page that passes this. A client has one at a time on its way. */
   private static final int REPLY_BYTES = 128 << 10;
+
+  ShardMapDelta(
+      TableSchema schema, long since, long version, IdCounters counters, List<PackedPage> pages) {
+    this(schema, since, version, counters, pages, false);
+  }
+
+  ShardMapDelta followedBy(ShardMapDelta next) {
+    List<PackedPage> both = Stream.concat(pages.stream(), next.pages.stream()).toList();
+    return new ShardMapDelta(next.schema, since, next.version, next.counters, both, true);
+  }
 
   boolean isWhole() {
     return since == 0;

@@ -133,7 +133,7 @@ public final class ShardMapPublisher {
 
   private CompletableFuture<WatchMapReply> wholeMap(WatchMapRequest request) {
     return reads
-        .whole(request.getTable())
+        .whole(request.getTable(), request.getAcceptsColumns())
         .thenCompose(map -> downloads.admit(cache.begin(map, request.getAcceptsColumns())));
   }
 

@@ -27,6 +27,9 @@ final class SharedMapReads {
   /** So many shards take the core a few milliseconds. */
   private static final int SLICE = 4_096;
 
+  /** Of a kept map that is still worth bringing up to date. A move takes four. */
+  private static final int MOST_VERSIONS_BEHIND = 8 * SLICE;
+
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final Environment environment;
   private final DeltaPageCache cache;
@@ -35,7 +38,7 @@ final class SharedMapReads {
   private final Map<Subject, Optional<Read>> next = new HashMap<>();
 
   /** A table as the callers know it. The id is 0 for those who do not. */
-  private record Subject(String name, long id) {}
+  private record Subject(String name, long id, boolean acceptsLayers) {}
 
   private record Read(long since, CompletableFuture<ShardMapDelta> news) {}
 
@@ -48,13 +51,16 @@ final class SharedMapReads {
     this.cache = cache;
   }
 
-  CompletableFuture<ShardMapDelta> whole(String table) {
-    return since(table, 0, 0);
+  CompletableFuture<ShardMapDelta> whole(String table, boolean acceptsLayers) {
+    return read(new Subject(table, 0, acceptsLayers), 0);
   }
 
   /** News that goes back to {@code version} or further, or else the whole map. */
-  synchronized CompletableFuture<ShardMapDelta> since(String table, long tableId, long version) {
-    var subject = new Subject(table, tableId);
+  CompletableFuture<ShardMapDelta> since(String table, long tableId, long version) {
+    return read(new Subject(table, tableId, false), version);
+  }
+
+  private synchronized CompletableFuture<ShardMapDelta> read(Subject subject, long version) {
     Read read =
         next.getOrDefault(subject, Optional.empty())
             .map(it -> new Read(Math.min(it.since(), version), it.news()))
@@ -95,16 +101,22 @@ final class SharedMapReads {
       return () -> changed.pack(0);
     }
     ShardMapDelta kept =
-        cache.whole(id).filter(it -> table.mapVersion() - it.version() <= SLICE).orElse(null);
+        cache
+            .whole(id)
+            .filter(it -> table.mapVersion() - it.version() <= MOST_VERSIONS_BEHIND)
+            .orElse(null);
     if (kept != null) {
       ChangedShards changed = ChangedShards.since(kept.version(), state, table);
+      if (subject.acceptsLayers()) {
+        return () -> kept.followedBy(changed.pack(0));
+      }
       return () ->
           changed.version() == kept.version() ? kept : changed.packOver(kept.entries().toList());
     }
     ChangedShards first = ChangedShards.slice(RowKey.UNBOUNDED, SLICE, state, table);
     return table.shards().size() <= SLICE
         ? () -> first.packOver(List.of())
-        : () -> readOn(first, new Subject(subject.name(), id));
+        : () -> readOn(first, new Subject(subject.name(), id, false));
   }
 
   /** The slices are of several versions, so what has changed since the first is laid over them. */
