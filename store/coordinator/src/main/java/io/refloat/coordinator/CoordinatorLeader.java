@@ -145,9 +145,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     time.begin(state);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
-    state.shards().stream()
-        .filter(shard -> !shard.isSettled() || shard.isOnProbation())
-        .forEach(it -> touched(it.id()));
+    state.unsettled().forEach(this::touched);
     react(transaction, List.of());
     vigil.begin(transaction);
     tick(transaction);

@@ -34,11 +34,15 @@ record Availability(ClusterState state, Set<IncarnationId> silent, Set<Incarnati
   }
 
   int shardsOnSilentServers() {
-    return sum(table -> table.openShardsOn(silent));
+    return openShardsOn(silent);
   }
 
   int unconfirmedShards() {
-    return sum(table -> table.openShardsOn(unconfirmed));
+    return openShardsOn(unconfirmed);
+  }
+
+  private int openShardsOn(Set<IncarnationId> servers) {
+    return servers.isEmpty() ? 0 : sum(table -> table.openShardsOn(servers));
   }
 
   private int sum(ToIntFunction<TableState> shards) {

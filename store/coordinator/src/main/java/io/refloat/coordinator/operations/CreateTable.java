@@ -6,7 +6,6 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Snapshot;
-import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
@@ -97,13 +96,9 @@ public record CreateTable(
 
   private static Optional<Refusal> tooManyShards(
       ClusterState state, List<RowKey> splitKeys, String table) {
-    TableId replaced = state.tableNamed(table).map(TableState::id).orElse(null);
+    long replaced = state.tableNamed(table).map(TableState::weight).orElse(0L);
     long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
-    long taken =
-        state.tables().stream()
-            .filter(it -> !it.id().equals(replaced))
-            .mapToLong(TableState::weight)
-            .sum();
+    long taken = state.totals().weight() - replaced;
     long wanted = 1 + splitKeys.stream().mapToLong(TableState::weightOf).sum();
     return Refusal.when(
         taken + wanted > most,

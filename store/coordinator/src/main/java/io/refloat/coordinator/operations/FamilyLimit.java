@@ -2,6 +2,7 @@ package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
+import io.refloat.coordinator.state.TableTotals;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,9 +13,6 @@ import java.util.Optional;
 final class FamilyLimit {
   /** About a quarter of a million families with short names. */
   private static final long MOST_BYTES = 16 << 20;
-
-  private static final int BYTES_BESIDE_NAME = 64;
-  private static final int BYTES_OF_FORMER_LIMITS = 32;
 
   /** A read may look at each of them for every cell. */
   private static final int MOST_FORMER_LIMITS = 1_000;
@@ -37,23 +35,10 @@ final class FamilyLimit {
 
   private static Optional<Refusal> noRoom(
       ClusterState state, List<FamilyDescriptor> before, List<FamilyDescriptor> after) {
-    long growth = bytesOf(after) - bytesOf(before);
+    long growth = TableTotals.bytesOf(after) - TableTotals.bytesOf(before);
     return Refusal.when(
-        growth > 0 && growth + takenIn(state) > MOST_BYTES,
+        growth > 0 && growth + state.totals().familyBytes() > MOST_BYTES,
         Refusal.Kind.INVALID,
         "the cluster has no room for more families; drop some, or use shorter names");
-  }
-
-  private static long takenIn(ClusterState state) {
-    return state.tables().stream().mapToLong(table -> bytesOf(table.schema().families())).sum();
-  }
-
-  private static long bytesOf(List<FamilyDescriptor> families) {
-    long bytes = 0;
-    for (FamilyDescriptor family : families) {
-      bytes += BYTES_BESIDE_NAME + family.name().length();
-      bytes += (long) BYTES_OF_FORMER_LIMITS * family.former().size();
-    }
-    return bytes;
   }
 }

@@ -31,6 +31,8 @@ public final class ClusterState {
   private final Map<ShardId, ShardState> shards = new HashMap<>();
   private final Map<IncarnationId, Hosted> shardsByServer = new HashMap<>();
   private final Set<ShardId> quarantined = new TreeSet<>();
+  private final Set<ShardId> unsettled = new HashSet<>();
+  private final TableTotals totals = new TableTotals();
   private final ServerRegistry servers = new ServerRegistry();
   private final FileRefCounts files = new FileRefCounts();
   private final SnapshotRegistry snapshots = new SnapshotRegistry();
@@ -290,6 +292,15 @@ public final class ClusterState {
     return Collections.unmodifiableSet(quarantined);
   }
 
+  /** The shards that are not settled, or are on probation, in order of id. */
+  public List<ShardId> unsettled() {
+    return unsettled.stream().sorted().toList();
+  }
+
+  public TableTotals totals() {
+    return totals;
+  }
+
   TableId nextTableId() {
     return new TableId(++lastTable);
   }
@@ -322,11 +333,19 @@ public final class ClusterState {
   void add(TableState table) {
     tables.put(table.id(), table);
     tablesByName.put(table.name(), table);
+    totals.count(table.schema(), 1);
+  }
+
+  void alter(TableState table, TableDescriptor next) {
+    totals.count(table.schema(), -1);
+    totals.count(next, 1);
+    table.alter(next);
   }
 
   void remove(TableState table) {
     tables.remove(table.id());
     tablesByName.remove(table.name());
+    totals.count(table.schema(), -1);
   }
 
   void add(ShardState shard) {
@@ -345,6 +364,7 @@ public final class ClusterState {
         shard.phase() == before.phase() ? shard : shard.atVersion(table.nextMapVersion());
     shards.put(after.id(), after);
     table.replace(before, after);
+    noteIfUnsettled(after);
     if (after.isQuarantined()) {
       quarantined.add(after.id());
     } else if (before.isQuarantined()) {
@@ -370,6 +390,8 @@ public final class ClusterState {
   void remove(ShardState shard) {
     shards.remove(shard.id());
     table(shard.table()).remove(shard);
+    totals.count(shard, -1);
+    unsettled.remove(shard.id());
     shard.contents().files().forEach(file -> release(shard, file));
     shard.contents().unflushedPaths().forEach(files::release);
     forgetUnneededLogsOf(shard.contents());
@@ -424,10 +446,20 @@ public final class ClusterState {
   private void index(ShardState shard) {
     shards.put(shard.id(), shard);
     table(shard.table()).add(shard);
+    totals.count(shard, 1);
+    noteIfUnsettled(shard);
     if (shard.isQuarantined()) {
       quarantined.add(shard.id());
     }
     indexByServer(shard);
+  }
+
+  private void noteIfUnsettled(ShardState shard) {
+    if (!shard.isSettled() || shard.isOnProbation()) {
+      unsettled.add(shard.id());
+    } else {
+      unsettled.remove(shard.id());
+    }
   }
 
   private void indexByServer(ShardState shard) {

@@ -72,16 +72,16 @@ record TableChanges(ClusterState state) {
     return table;
   }
 
-  private static TableState alter(TableState table, TableAltered altered) {
-    table.alter(table.schema().altered(altered.set(), altered.dropped()));
+  private TableState alter(TableState table, TableAltered altered) {
+    state.alter(table, table.schema().altered(altered.set(), altered.dropped()));
     return table;
   }
 
-  private static TableState spread(TableState table, ClusterInstant by) {
+  private TableState spread(TableState table, ClusterInstant by) {
     table.spread();
     TableDescriptor next = table.schema().spreadBy(by);
     if (next.version() != table.schema().version()) {
-      table.alter(next);
+      state.alter(table, next);
     }
     return table;
   }

@@ -62,6 +62,28 @@ class ClusterStateTest {
   }
 
   @Test
+  void theTotalsAndTheUnsettledShardsFollowEveryChange() {
+    assertThat(state.unsettled()).isEmpty();
+    splitAtM();
+    TableState table = state.tableNamed("t").orElseThrow();
+    apply(
+        new ClusterChange.TableAltered(
+            table.id(), List.of(FamilyDescriptor.wanted("g", 1, 0)), List.of()));
+
+    for (ClusterState each : List.of(state, new ClusterState(state.image()))) {
+      assertThat(each.unsettled()).containsExactly(new ShardId(2), new ShardId(3));
+      assertThat(each.totals().weight()).isEqualTo(2);
+      assertThat(each.totals().familyBytes())
+          .isEqualTo(TableTotals.bytesOf(table.schema().families()));
+    }
+    apply(new ClusterChange.TableRemoved(table.id()));
+    assertThat(state.unsettled()).isEmpty();
+    assertThat(state.totals())
+        .returns(0L, TableTotals::weight)
+        .returns(0L, TableTotals::familyBytes);
+  }
+
+  @Test
   void aMergeJoinsTheHalvesOfAFileAgain() {
     splitAtM();
     apply(new ClusterChange.ShardsMerged(new ShardId(2), new ShardId(3)));
