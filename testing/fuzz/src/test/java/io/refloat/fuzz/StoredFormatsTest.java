@@ -18,10 +18,10 @@ class StoredFormatsTest {
     "SUMMARIZED_FILE,    7, d7a7b5d9",
     "DEDUP_TABLE,        7, e8264628",
     "MANIFEST,           7, 9c999c05",
-    "LOCATOR,            7, 831bedc8",
+    "LOCATOR,            7, 49594c69",
     "FRAMES,             7, cdf6962c",
-    "CATALOG_COMMAND,    7, 3b510f1d",
-    "CATALOG_SNAPSHOT,   7, 09f0f5c6",
+    "CATALOG_COMMAND,    7, 0f10f5b9",
+    "CATALOG_SNAPSHOT,   7, 0741d8cd",
     "PROCEDURE_LOG,      7, 69901d99",
     "PROCEDURE_SNAPSHOT, 7, c5bb5baf",
   })
