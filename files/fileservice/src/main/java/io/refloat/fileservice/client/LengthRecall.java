@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import com.google.common.collect.Comparators;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.lengths.UnrecordedLengths;
@@ -9,11 +10,12 @@ import io.refloat.protocol.files.LengthList;
 import io.refloat.protocol.files.LengthsGrpc;
 import io.refloat.protocol.files.RecallRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Asks every file node and catalog member for the lengths that it keeps, when a seal cannot rest on
@@ -43,35 +45,38 @@ final class LengthRecall {
   }
 
   private List<Long> askAll(List<Question> questions) {
-    boolean patient = questions.stream().anyMatch(Question::patient);
-    Duration brief =
-        nodes.health().limit(Duration.ZERO, patient ? Cost.NEW_SEGMENT : Cost.EXTRA_CALL);
-    var fileNodes = new LinkedHashMap<Address, FileNodeInfo>();
-    nodes
-        .all()
-        .forEach(
-            node ->
-                fileNodes.merge(node.address(), node, (one, other) -> one.alive() ? one : other));
+    Map<Address, Duration> limits = limitsFor(questions.stream().anyMatch(Question::patient));
     var answers = new CompletionQueue<Address, LengthList>(nodes.environment());
-    Stream.concat(fileNodes.keySet().stream(), catalog.members().stream())
-        .distinct()
-        .forEach(at -> answers.expect(at, ask(at)));
+    limits.keySet().forEach(keeper -> answers.expect(keeper, ask(keeper)));
     var known = new UnrecordedLengths();
     long start = nodes.environment().nanos();
-    Predicate<Address> isHeardFrom =
-        at -> fileNodes.containsKey(at) && !nodes.isSilent(fileNodes.get(at));
-    Predicate<Address> isAwaited =
-        at ->
-            nodes.environment().since(start).compareTo(brief) < 0
-                ? patient || !fileNodes.containsKey(at) || isHeardFrom.test(at)
-                : patient && isHeardFrom.test(at);
-    while (answers.awaited().stream().anyMatch(isAwaited)) {
-      answers
-          .next(nodes.timeouts().lagCheck())
-          .map(CompletionQueue.Answer::reply)
-          .ifPresent(known::putAll);
+    while (!limits.isEmpty()) {
+      Duration left = Collections.max(limits.values()).minus(nodes.environment().since(start));
+      CompletionQueue.Answer<Address, LengthList> answer = answers.next(left).orElse(null);
+      if (answer == null) {
+        break;
+      }
+      limits.remove(answer.from());
+      Optional.ofNullable(answer.reply()).ifPresent(known::putAll);
     }
     return questions.stream().map(it -> known.lengthOf(it.segment())).toList();
+  }
+
+  /** How long each keeper is waited for. Nobody hears from members, so none is waited for long. */
+  private Map<Address, Duration> limitsFor(boolean patient) {
+    Duration brief =
+        nodes.health().limit(Duration.ZERO, patient ? Cost.NEW_SEGMENT : Cost.EXTRA_CALL);
+    Duration ofTheSilent = patient ? brief : Duration.ZERO;
+    Duration ofTheHeard = patient ? nodes.timeouts().late() : brief;
+    var limits = new LinkedHashMap<Address, Duration>();
+    for (Address member : catalog.members()) {
+      limits.put(member, nodes.isRackHinted(catalog.rackOf(member)) ? ofTheSilent : brief);
+    }
+    for (FileNodeInfo node : nodes.all()) {
+      limits.merge(
+          node.address(), nodes.isSilent(node) ? ofTheSilent : ofTheHeard, Comparators::max);
+    }
+    return limits;
   }
 
   private CompletableFuture<LengthList> ask(Address keeper) {

@@ -172,6 +172,10 @@ final class NodeDirectory implements AutoCloseable {
     return isAmong(node, hint.suspectedRacks(), hint.suspected());
   }
 
+  boolean isRackHinted(String rack) {
+    return hint.suspectedRacks().contains(rack);
+  }
+
   boolean isHintedLost(FileNodeInfo node) {
     return isAmong(node, hint.lostRacks(), hint.lost());
   }

@@ -7,9 +7,6 @@ import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
-import io.refloat.protocol.files.ConfirmReply;
-import io.refloat.protocol.files.ConfirmRequest;
-import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.NodeClock;
 import io.refloat.storage.StorageException;
@@ -60,13 +57,17 @@ final class ReplicatedLogWriter implements LogWriter {
   private final AppendQueue queue = new AppendQueue();
   private final SerialTask steps;
   private final SpareSegments spares;
-  private final SegmentAllocator keeper;
+  private final TokenChecks tokens;
+  private final SegmentAllocator allocator;
   private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
 
-  /** Null once it has been left: the writer seals it then, and no fence need ask its copies. */
-  private volatile @Nullable OpenSegment lastAcknowledgedIn;
+  /**
+   * The current segment, for any thread. Null once it has been left: the writer seals it then, and
+   * no fence need ask its copies.
+   */
+  private volatile @Nullable OpenSegment inUse;
 
   private volatile List<NodeClock> clocks = List.of();
 
@@ -91,8 +92,9 @@ final class ReplicatedLogWriter implements LogWriter {
     this.stallLimit = stallLimit;
     this.steps = new SerialTask(nodes.network().afterTurn(environment), this::stepOrEnd);
     this.spares = new SpareSegments(nodes);
-    this.keeper = new SegmentAllocator(nodes, names, self, spares, steps::schedule, this::fail);
-    keeper.start();
+    this.tokens = new TokenChecks(nodes);
+    this.allocator = new SegmentAllocator(nodes, names, self, spares, steps::schedule, this::fail);
+    allocator.start();
   }
 
   @Override
@@ -105,18 +107,13 @@ final class ReplicatedLogWriter implements LogWriter {
     return number;
   }
 
-  /** A fence ends only once a token of each segment is gone, so all of them must be found good. */
   @Override
   public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
-    OpenSegment segment = lastAcknowledgedIn;
+    OpenSegment segment = inUse;
     if (segment == null || failure.get() != null) {
       return CompletableFuture.completedFuture(false);
     }
-    return CompletableFuture.allOf(
-            segment.grants().stream()
-                .map(grant -> confirm(segment, grant).thenAccept(clocks))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((_, refusal) -> refusal == null);
+    return tokens.areAllGood(segment, clocks);
   }
 
   @Override
@@ -127,26 +124,6 @@ final class ReplicatedLogWriter implements LogWriter {
   @Override
   public List<NodeClock> clocks() {
     return clocks;
-  }
-
-  private CompletableFuture<ClockReading> confirm(OpenSegment segment, OpenSegment.Grant grant) {
-    var request =
-        ConfirmRequest.newBuilder()
-            .setNode(grant.node().name())
-            .setSegment(segment.id().toProto())
-            .setToken(grant.token());
-    return nodes
-        .clocks()
-        .readBy(
-            grant.node(),
-            () ->
-                nodes
-                    .call(
-                        grant.node(),
-                        CopiesGrpc.getConfirmMethod(),
-                        request.build(),
-                        nodes.timeouts().call())
-                    .thenApply(ConfirmReply::getClocks));
   }
 
   @Override
@@ -209,9 +186,9 @@ final class ReplicatedLogWriter implements LogWriter {
     queue.fail(why);
     leave();
     if (claim != null) {
-      keeper.seal(claim.spare, FrameRange.EMPTY);
+      allocator.seal(claim.spare, FrameRange.EMPTY);
     }
-    keeper.stop();
+    allocator.stop();
     ended.complete(null);
   }
 
@@ -255,7 +232,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private void acknowledge(CopyStreams streams) {
     streams.advance();
     if (streams.stored().end() > queue.acknowledged()) {
-      lastAcknowledgedIn = streams.segment();
+
       queue.acknowledge(streams.stored().end());
       progressAtNanos = environment.nanos();
     } else if (streams.hasNewsForFollowers()
@@ -318,7 +295,7 @@ final class ReplicatedLogWriter implements LogWriter {
       log.debug("The writer of {} turns from {}", self, namesOf(atFault));
       culprits = atFault;
       atFault.forEach(nodes.health()::suspect);
-      keeper.wake();
+      allocator.wake();
     }
   }
 
@@ -328,26 +305,27 @@ final class ReplicatedLogWriter implements LogWriter {
 
   private void moveTo(OpenSegment spare) {
     if (spare.unused()) {
-      claim = new Claim(spare, keeper.claim(spare));
+      claim = new Claim(spare, allocator.claim(spare));
       claim.granted.whenComplete((_, _) -> steps.schedule());
-      keeper.wake();
+      allocator.wake();
       return;
     }
     leave();
     culprits = List.of();
     clocks =
         spare.grants().stream()
-            .map(it -> new NodeClock(it.node().rack(), () -> confirm(spare, it)))
+            .map(it -> new NodeClock(it.node().rack(), () -> tokens.ask(spare, it)))
             .toList();
+    inUse = spare;
     current = new CopyStreams(nodes, spare, steps::schedule);
-    keeper.wake();
+    allocator.wake();
   }
 
   private void leave() {
     if (current != null) {
-      lastAcknowledgedIn = null;
+      inUse = null;
       current.close();
-      keeper.seal(current.segment(), current.stored());
+      allocator.seal(current.segment(), current.stored());
       current = null;
       queue.rewind();
     }

@@ -25,6 +25,7 @@ public final class DomainWatch implements AutoCloseable {
   private final SilenceFeed feed;
   private final SecondOpinions opinions;
   private final DomainMetrics metrics;
+  private final long startNanos;
   private volatile boolean closed;
 
   // Guarded by this.
@@ -47,6 +48,7 @@ public final class DomainWatch implements AutoCloseable {
     this.timeouts = timeouts;
     this.topology = topology;
     this.feed = feed;
+    this.startNanos = environment.nanos();
     opinions = new SecondOpinions(own, network, timeouts);
     metrics = new DomainMetrics(environment, timeouts);
     runRoundAfter(timeouts.probeInterval());
@@ -71,7 +73,7 @@ public final class DomainWatch implements AutoCloseable {
       if (watched.isEmpty() || ++rounds % ROUNDS_PER_LISTING == 0) {
         list();
       }
-      runRoundAfter(watched.isEmpty() ? timeouts.late() : timeouts.probeInterval());
+      runRoundAfter(watched.isEmpty() ? pauseWhileEmpty() : timeouts.probeInterval());
       detector.excuse(late.toNanos() / timeouts.probeInterval().toNanos());
       targets = detector.nextRound();
       silent = detector.silentNodes();
@@ -84,6 +86,15 @@ public final class DomainWatch implements AutoCloseable {
       network.probe(target.node.address(), () -> echoed(target));
     }
     feed.publish(silent);
+  }
+
+  /**
+   * Short at first, since a rack that falls silent before it has been heard gets the slow limit.
+   */
+  private Duration pauseWhileEmpty() {
+    return environment.since(startNanos).compareTo(timeouts.giveUp()) < 0
+        ? timeouts.probeInterval()
+        : timeouts.late();
   }
 
   private synchronized void list() {

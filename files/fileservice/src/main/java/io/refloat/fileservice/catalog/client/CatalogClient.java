@@ -104,6 +104,11 @@ public final class CatalogClient {
     return finder.members();
   }
 
+  /** Empty until that member has answered. Never blocks. */
+  public String rackOf(Address member) {
+    return finder.rackOf(member);
+  }
+
   /** What tells this catalog from every other. Waits for a leader, if it is not yet known. */
   public int id(Duration patience) {
     if (finder.catalog() == ANY_CATALOG) {

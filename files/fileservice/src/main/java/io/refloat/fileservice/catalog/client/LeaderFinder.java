@@ -156,6 +156,11 @@ final class LeaderFinder {
     return all;
   }
 
+  /** Empty until that member has answered. */
+  synchronized String rackOf(Address member) {
+    return racks.getOrDefault(member, "");
+  }
+
   /** The leader knows every member, so nobody else is asked. */
   private synchronized Map<Address, Duration> beginRefresh() {
     return leader == null || environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) < 0

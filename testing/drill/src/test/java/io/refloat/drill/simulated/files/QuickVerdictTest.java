@@ -48,6 +48,22 @@ class QuickVerdictTest {
   }
 
   @Test
+  void aRackThatFallsSilentJustAfterEveryCoordinatorHasRestartedIsGivenUpQuickly() {
+    run(
+        cluster -> {
+          for (StorageHost coordinator : cluster.coordinators) {
+            coordinator.kill();
+            coordinator.start();
+          }
+          cluster.sleep(400);
+
+          pause(cluster.rack("rack-5"));
+
+          assertThat(cluster.awaitEvictions(2)).isLessThan(300);
+        });
+  }
+
+  @Test
   void pausesOfServersOrOfEverythingAndOneObserversCutLinksEvictNobody() {
     run(
         cluster -> {

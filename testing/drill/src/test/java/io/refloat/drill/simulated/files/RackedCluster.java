@@ -43,25 +43,26 @@ final class RackedCluster {
   final List<StorageHost> coordinators = new ArrayList<>();
   final List<StorageHost> servers = new ArrayList<>();
   final SimulatedFileService files;
-  private final RefloatClient client;
+  final RefloatClient client;
   private long increments;
 
   interface Script {
     void run(RackedCluster cluster) throws Exception;
   }
 
-  private RackedCluster(Simulation simulation, Path scratch) {
+  private RackedCluster(Simulation simulation, int zones, Path scratch) {
     this.simulation = simulation;
     var knobs =
         new FileServiceKnobs(
-            RACKS,
+            zones == 0 ? RACKS : zones,
             SERVERS,
             RACKS,
             Duration.ofMillis(1),
             Duration.ofMinutes(1),
             Duration.ZERO,
             1,
-            Timeouts.DEFAULT);
+            Timeouts.DEFAULT,
+            zones);
     files = new SimulatedFileService(simulation, knobs, scratch);
     SimulatedNode driver = simulation.driver();
     client = RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, driver.network(), driver);
@@ -70,10 +71,20 @@ final class RackedCluster {
   /** Afterwards every shard must serve, with each increment applied once. */
   static void run(
       long seed, Path scratch, UnaryOperator<CoordinatorSettings> adjust, Script script) {
+    run(seed, 0, scratch, adjust, script);
+  }
+
+  /** Unless {@code zones} is 0, the machines stand in so many zones of one rack each. */
+  static void run(
+      long seed,
+      int zones,
+      Path scratch,
+      UnaryOperator<CoordinatorSettings> adjust,
+      Script script) {
     Simulation.run(
         seed,
         simulation -> {
-          var cluster = new RackedCluster(simulation, scratch);
+          var cluster = new RackedCluster(simulation, zones, scratch);
           try {
             cluster.start(adjust);
             script.run(cluster);
@@ -87,7 +98,7 @@ final class RackedCluster {
   private void start(UnaryOperator<CoordinatorSettings> adjust) throws InterruptedException {
     files.start();
     for (Address at : COORDINATORS) {
-      String rack = at.host().replace("coordinator", "rack");
+      String rack = files.fileNodes.get(coordinators.size()).rack;
       var settings = adjust.apply(CoordinatorSettings.of(at.host(), rack, at));
       coordinators.add(
           start(
