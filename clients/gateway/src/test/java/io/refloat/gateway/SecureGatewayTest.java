@@ -55,6 +55,12 @@ class SecureGatewayTest {
           Map.entry(BigtableGrpc.getMutateRowsMethod(), AccessRole.READ_WRITE),
           Map.entry(BigtableGrpc.getCheckAndMutateRowMethod(), AccessRole.READ_WRITE),
           Map.entry(BigtableGrpc.getReadModifyWriteRowMethod(), AccessRole.READ_WRITE),
+          Map.entry(BigtableTableAdminGrpc.getGetBackupMethod(), AccessRole.MONITOR),
+          Map.entry(BigtableTableAdminGrpc.getListBackupsMethod(), AccessRole.MONITOR),
+          Map.entry(BigtableTableAdminGrpc.getCreateBackupMethod(), AccessRole.ADMIN),
+          Map.entry(BigtableTableAdminGrpc.getUpdateBackupMethod(), AccessRole.ADMIN),
+          Map.entry(BigtableTableAdminGrpc.getDeleteBackupMethod(), AccessRole.ADMIN),
+          Map.entry(BigtableTableAdminGrpc.getRestoreTableMethod(), AccessRole.ADMIN),
           Map.entry(BigtableTableAdminGrpc.getCreateTableMethod(), AccessRole.ADMIN),
           Map.entry(BigtableTableAdminGrpc.getDeleteTableMethod(), AccessRole.ADMIN),
           Map.entry(BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), AccessRole.ADMIN));

@@ -1,7 +1,10 @@
 package io.refloat.client.bulk;
 
 import io.refloat.protocol.PackedCell;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -20,6 +23,8 @@ final class SortBuffer {
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
   private static final int DIGIT_BYTES = 4;
   private static final long KEY_HAS_ENDED = -1;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final PackedCell view = new PackedCell();
   private ByteBuffer cells = ByteBuffer.allocate(1 << 10);
@@ -104,6 +109,9 @@ final class SortBuffer {
 
   /** Some bytes padded with zeros, and then how many there are, or one more if others follow. */
   private static long digit(byte[] bytes, int from, int end) {
+    if (end - from > DIGIT_BYTES) {
+      return (Integer.toUnsignedLong((int) INTS.get(bytes, from)) << Byte.SIZE) | (DIGIT_BYTES + 1);
+    }
     long digit = 0;
     for (int i = from; i < from + DIGIT_BYTES; i++) {
       digit = (digit << Byte.SIZE) | (i < end ? bytes[i] & 0xff : 0);
