@@ -39,6 +39,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Snapshots, undo and range deletes](snapshots.md)
 - [One cluster version](cluster-version.md), and [a stored cluster that every build must open](stored-cluster-fixture.md)
 - [Backups](backups.md)
+- [Bulk loads](bulk-load.md)
 - [Procedures: snapshots, and speed](procedure-snapshots-and-speed.md)
 - [Procedures: what a step is](procedure-steps.md)
 - [The procedure log: taking over](procedure-takeover.md)

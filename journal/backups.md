@@ -46,13 +46,36 @@ The table had 385 MiB of random values in 24 files, and the pace was lifted. Bot
 | Restore, to three copies | 5.5 | 6.5 |
 
 Importing the same table took 17.4 s. Copying the folder with `cp` and syncing it took 0.4 s, so **the target of half the disks' speed is not shown**. An earlier run with 962 MiB took 10.3 s against 4.4 s for `cp`.
-We did not profile it, or measure the live p99. Each server copies one file at a time, which is the first thing to change for many small files on a distant S3.
 
 Only this trial through the launcher found that the add-on could not be built at all, though its tests passed. The release's test now looks into its archive.
+
+## Later timings
+
+Ten nodes and the client shared three cores, under a load of 66 to 118. The times are of the operation alone.
+
+| change | before | after |
+|---|---|---|
+| Four files at a time on each server: 1,000 small files | 12.6 and 8.3 s, just after a restart | 4.3 and 4.5 s |
+| SHA-256 of pieces' CRC32C, and not of every byte: 400 MB, over the time of `cp` and `sync` just after | 6.2/0.56 and 6.4/0.61 | 8.5/1.13 with cold servers, and 4.9/1.06 |
+
+The second change rests on a guess, that SHA-256 is slow under a local cluster's C1, and on that one warm run. A profile afterwards had no hot spot.
+**Both targets are missed here.** The speed is a fifth of the disk's. The p99 of 200 requests a second went from about 70 ms to 930, and to 330 at `--rate` 16 MiB, with the cores saturated. It has not been measured on a machine with cores to spare.
+A snapshot of 16,000 shards, of which about 500 had a file, took 2.5 s. That cluster had no room for the clone.
+
+## What the simulation and the fuzzer found
+
+The first seed with backups among its operations left a restore at 37% for over a minute after all faults had ended. A batch was one call with a timeout of five minutes, so a lost call or reply cost that long.
+Now the coordinator asks again every 5 s, and the server joins the question to the batch that is running.
+
+A restore handed the core whatever a manifest with a right checksum said. `RestoredManifest` now refuses shards that do not fit together, references to logs and absurd epochs, and the fuzzer checks that whatever it accepts gives a sound table.
+A negative size made `verify` throw, and is now damage. `TransferCrashTest` kills the coordinator before and after each entry of a backup and a restore.
+
+## Bigtable's backups
+
+They lie inside their cluster and expire, which describes a snapshot and not one of our backups, and a gateway has no place to copy to. So a snapshot can be given a time.
+It goes only when both the wall clock and the engine's clock have passed that.
 
 ## What is left
 
 - A backup holds the table's lock shared, and its lock for maintenance, while it copies, though it needs them only for the snapshot. The engine cannot release a lock early.
-- Backups are not among the operations of chaos or of the seeded simulation, and are not crashed at every record. `BackupTest` crashes nodes at random moments instead.
-- No fuzzer reads a manifest. Its checksum keeps damage out, but not a forged one.
 - `drill disaster` uses a folder. S3 is tested against SeaweedFS, and never against Amazon's.

@@ -38,3 +38,8 @@ Answers to an older backlog do not end the wait. Ten seconds in which nobody ask
 It applies to every recorded load, beside the older checks. `RetryWaitsTest` has a record that those pass and this fails.
 
 It still cannot tell overload from an outage if one new request in each minute is answered.
+
+## Zones
+
+`--zones` deals the racks out over three zones, with nine catalog members and three coordinators. Every fault of two racks, and half of those of one, then hit a whole zone. A file node's restart on top of that may still be excused as too much.
+Its [one run so far](bulk-load.md#how-it-is-checked) was starved, and had only six faults.

@@ -52,7 +52,7 @@ public final class ImportCommand extends ClientCommand {
   private String table;
 
   /**
-   * Off by default. It is many times as quick on large input, and loads all or nothing. It is off
+   * Off by default. It was three times as quick on large input, and loads all or nothing. It is off
    * because it pauses the shards for a moment and needs the role admin. Turn it on for more than
    * some megabytes. See journal/bulk-load.md.
    */
