@@ -99,6 +99,9 @@ class ReassignmentModelTest {
       outside.threadsTakeAMoment = true;
       durableBelowEpoch = nextEpoch();
       outside.world.stalling = this::checkEpochOf;
+      int failuresInTen = random.nextInt(4);
+      servers.forEach(
+          it -> it.failing = _ -> outside.threadsTakeAMoment && random.nextInt(10) < failuresInTen);
       boolean wasAhead = false;
       for (int event = 0; event < 1_500; event++) {
         happen(random.nextInt(1_000));
@@ -134,14 +137,22 @@ class ReassignmentModelTest {
       } else if (draw < 600) {
         commitOne();
       } else {
-        rig.next(1).ifPresent(it -> appending.add(new Append(it, nextEpoch())));
+        work();
       }
+    }
+
+    private void work() {
+      rig.next(1).ifPresent(it -> appending.add(new Append(it, nextEpoch())));
     }
 
     private void suspectOrGiveUp() {
       Set<String> suspects = silence.current().suspected();
       if (!suspects.equals(silence.current().lost()) && verdictsLeft-- > 0) {
         silence.publish(new SilentNodes(suspects, suspects, Set.of(), Set.of()));
+        if (random.nextBoolean()) {
+          work();
+          silence.publish(SilentNodes.NONE); // they answer again, just too late
+        }
       } else {
         Set<String> next =
             Stream.of(anyServer() + ":1", anyServer() + ":1").collect(Collectors.toSet());

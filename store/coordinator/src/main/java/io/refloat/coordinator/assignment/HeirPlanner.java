@@ -1,7 +1,9 @@
 package io.refloat.coordinator.assignment;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.Term;
@@ -41,7 +43,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Chooses heirs while a server is only suspect, or its log is being fenced, and has them read
  * ahead. Nothing is recorded, and no heir serves by this. It is used on the core's thread, which
- * only copies a reference for each shard, and leaves the rest to one thread for each server.
+ * only copies a reference for each shard, and leaves the rest to other threads.
  */
 final class HeirPlanner {
   private final Term term;
@@ -49,8 +51,30 @@ final class HeirPlanner {
   private final Map<IncarnationId, Planning> plans = new HashMap<>();
   private final AtomicLong drafts = new AtomicLong();
 
-  private record Planning(
-      long revision, List<ServerState> heirs, CompletableFuture<HeirPlan> plan) {}
+  /** What the core has copied for one server's plan. Compared by identity. */
+  private static final class Planning {
+    final ServerState owner;
+    final long revision;
+    final List<ShardState> shards = new ArrayList<>();
+    final Optional<CheckpointRef> manifest;
+    final Map<ShardId, ReportedLoads.Load> report;
+    final Heirs heirs;
+    final CompletableFuture<HeirPlan> plan = new CompletableFuture<>();
+
+    /** Once it has been followed or dropped, a draft would come too late. */
+    volatile boolean isOver;
+
+    Planning(ClusterState state, IncarnationId id, ReportedLoads loads, Heirs heirs) {
+      this.heirs = heirs;
+      owner = state.servers().get(id);
+      revision = state.revisionOf(id);
+      manifest = state.manifests().of(id);
+      report = loads.reportOf(id);
+      for (ShardId shard : state.shardsOn(id)) {
+        shards.add(state.shard(shard));
+      }
+    }
+  }
 
   HeirPlanner(Term term, ReportedLoads loads) {
     this.term = term;
@@ -60,7 +84,7 @@ final class HeirPlanner {
   boolean needsPlan(ClusterState state, IncarnationId owner) {
     Planning planning = plans.get(owner);
     return !state.shardsOn(owner).isEmpty()
-        && (planning == null || planning.revision() != state.revisionOf(owner));
+        && (planning == null || planning.revision != state.revisionOf(owner));
   }
 
   void plan(
@@ -69,74 +93,80 @@ final class HeirPlanner {
       List<ServerState> survivors) {
     ClusterState state = transaction.state();
     owners.forEach(this::forget);
-    new ShardPlacement(state, loads, survivors)
-        .chooseHeirs(owners)
-        .forEach(
-            (owner, heirs) -> {
-              var planning =
-                  new Planning(
-                      state.revisionOf(owner), heirs.servers(), begin(state, owner, heirs));
-              plans.put(owner, planning);
-              weighOnHeirs(planning, 1);
-              transaction.after(
-                  term.timeouts().silence(),
-                  _ -> {
-                    if (planning.equals(plans.get(owner))) {
-                      forget(owner);
-                    }
-                  });
-            });
+    Map<IncarnationId, Heirs> heirs =
+        new ShardPlacement(state, loads, survivors).chooseHeirs(owners);
+    int threads = Math.max(term.environment().processors() / 2, 1);
+    for (List<IncarnationId> some : Lists.partition(owners, Math.ceilDiv(owners.size(), threads))) {
+      List<Planning> batch =
+          some.stream().map(it -> begin(transaction, it, requireNonNull(heirs.get(it)))).toList();
+      // On cheap threads this would keep the fences and the commands from starting.
+      term.environment().startDedicated("plan-heirs", () -> workOutAndSend(batch));
+    }
   }
 
   /** Complete unless a plan for the server is being worked out. */
   CompletableFuture<?> planned(IncarnationId owner) {
     Planning planning = plans.get(owner);
-    return planning == null ? completedFuture(owner) : planning.plan();
+    return planning == null ? completedFuture(owner) : planning.plan;
   }
 
   /** The plan, if there is one that still holds. Says so only once. */
   Optional<HeirPlan> take(IncarnationId owner, LoggedState logged) {
     return forget(owner)
-        .filter(it -> logged.isAtRevision(owner, it.revision()))
-        .filter(it -> it.plan().state() == Future.State.SUCCESS)
-        .map(it -> it.plan().resultNow());
+        .filter(it -> logged.isAtRevision(owner, it.revision))
+        .filter(it -> it.plan.state() == Future.State.SUCCESS)
+        .map(it -> it.plan.resultNow());
   }
 
   private Optional<Planning> forget(IncarnationId owner) {
     Optional<Planning> planning = Optional.ofNullable(plans.remove(owner));
-    planning.ifPresent(it -> weighOnHeirs(it, -1));
+    planning.ifPresent(
+        it -> {
+          it.isOver = true;
+          weighOnHeirs(it, -1);
+        });
     return planning;
   }
 
   /** Or else servers that die one after another would all get the same heirs. */
   private void weighOnHeirs(Planning planning, int sign) {
-    for (ServerState heir : planning.heirs()) {
+    for (ServerState heir : planning.heirs.servers()) {
       loads.addReplay(heir.incarnation(), sign * ShardPlacement.REPLAY_BYTES_PER_SHARD);
     }
   }
 
-  private CompletableFuture<HeirPlan> begin(ClusterState state, IncarnationId id, Heirs heirs) {
-    ServerState owner = state.servers().get(id);
-    var shards = new ArrayList<ShardState>();
-    state.shardsOn(id).forEach(it -> shards.add(state.shard(it)));
-    Map<ShardId, ReportedLoads.Load> report = loads.reportOf(id);
-    Optional<CheckpointRef> manifest = state.manifests().of(id);
-    var plan = new CompletableFuture<HeirPlan>();
-    term.environment()
-        .start(
-            "plan-heirs",
-            () -> {
-              plan.completeAsync(() -> workOut(owner, shards, heirs, report), Runnable::run);
-              plan.join().parts().forEach(part -> sendDraft(part, manifest));
-            });
-    return plan;
+  private Planning begin(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId owner,
+      Heirs heirs) {
+    var planning = new Planning(transaction.state(), owner, loads, heirs);
+    plans.put(owner, planning);
+    weighOnHeirs(planning, 1);
+    transaction.after(
+        term.timeouts().silence(),
+        _ -> {
+          if (planning.equals(plans.get(owner))) {
+            forget(owner);
+          }
+        });
+    return planning;
   }
 
-  private HeirPlan workOut(
-      ServerState owner,
-      List<ShardState> shards,
-      Heirs heirs,
-      Map<ShardId, ReportedLoads.Load> report) {
+  /** Every plan comes before any draft, since commands wait only for plans. */
+  private void workOutAndSend(List<Planning> batch) {
+    batch.forEach(it -> it.plan.completeAsync(() -> workOut(it), Runnable::run));
+    for (Planning planning : batch) {
+      for (HeirPlan.Part part : planning.plan.join().parts()) {
+        if (!planning.isOver) {
+          sendDraft(part, planning.manifest);
+        }
+      }
+    }
+  }
+
+  private HeirPlan workOut(Planning planning) {
+    ServerState owner = planning.owner;
+    List<ShardState> shards = planning.shards;
     shards.sort(Comparator.comparing(ShardState::id));
     var plain = new LinkedHashMap<ShardId, ShardState>();
     var tables = new HashSet<TableId>();
@@ -149,7 +179,8 @@ final class HeirPlanner {
       }
     }
     var parts = new ArrayList<HeirPlan.Part>();
-    heirs
+    planning
+        .heirs
         .shareOut(List.copyOf(plain.values()))
         .forEach(
             (heir, ids) -> {
@@ -159,7 +190,8 @@ final class HeirPlanner {
                       owner, heir, ids, own, drafts.incrementAndGet(), new AtomicBoolean()));
             });
     List<ShardId> all = shards.stream().map(ShardState::id).toList();
-    return new HeirPlan(ReportedLoads.sharesOfLog(report, all), tables, earlierLogs, parts);
+    return new HeirPlan(
+        ReportedLoads.sharesOfLog(planning.report, all), tables, earlierLogs, parts);
   }
 
   private void sendDraft(HeirPlan.Part part, Optional<CheckpointRef> manifest) {

@@ -393,7 +393,12 @@ public final class FailureDetector {
   }
 
   private boolean isAiling(ServerHealth health) {
-    return warnings.stream().anyMatch(symptom -> symptom.blames(health, clock));
+    for (EvictionRule warning : warnings) {
+      if (warning.blames(health, clock)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isLate(Duration wait) {
