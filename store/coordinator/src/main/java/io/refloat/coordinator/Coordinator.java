@@ -42,7 +42,10 @@ import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
+import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -124,13 +127,21 @@ public final class Coordinator implements AutoCloseable {
             identity,
             known,
             topology,
-            new FencePreparer(storage, topology, environment, settings.timeouts()),
+            new FencePreparer(
+                storage, topology, environment, settings.timeouts(), this::sealedAhead),
             seekers,
             starvation,
             environment,
             network,
             settings.timeouts());
     domains = watchDomains(address, network);
+  }
+
+  private void sealedAhead(StoragePath log, List<Span> spans) {
+    CoordinatorLeader active = leadership.get();
+    if (active != null) {
+      active.assignments.reassigner().readAhead(log, spans);
+    }
   }
 
   private DomainWatch watchDomains(Address own, Network network) {

@@ -63,7 +63,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final OutageRecorder outages;
   private final CoordinatorRoster roster;
   private final LivenessMonitor vigil;
-  private final AssignmentDriver assignments;
+  final AssignmentDriver assignments;
   private final Balancer balancer;
   private final UndoExpiry undoExpiry;
   private final WalFencer deadLogs;

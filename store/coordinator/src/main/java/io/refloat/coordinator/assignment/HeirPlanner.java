@@ -13,6 +13,7 @@ import io.refloat.coordinator.placement.ShardPlacement;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.LoggedState;
 import io.refloat.coordinator.state.ServerState;
@@ -24,8 +25,11 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;
+import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -118,6 +122,25 @@ final class HeirPlanner {
         .map(it -> it.plan.resultNow());
   }
 
+  /** The server that writes {@code log}, if there is a plan for it. */
+  Optional<IncarnationId> ownerOf(StoragePath log) {
+    return plans.keySet().stream()
+        .filter(it -> StorageLayout.serverLog(it.value()).equals(log.name()))
+        .findAny();
+  }
+
+  /** For a server that has a plan. */
+  void sendTail(FencedWalState log) {
+    List<ServerState> heirs = requireNonNull(plans.get(log.server())).heirs();
+    var request =
+        PrepareRequest.newBuilder()
+            .setOwner(log.server().value())
+            .addAllSealedTail(StateWire.deadLog(log, List.of()).getTailList());
+    if (term.network().version().allows(ClusterVersion.V7)) {
+      term.environment().start("prepare", () -> heirs.forEach(heir -> send(heir, request)));
+    }
+  }
+
   private Optional<Planning> forget(IncarnationId owner) {
     Optional<Planning> planning = Optional.ofNullable(plans.remove(owner));
     planning.ifPresent(
@@ -197,23 +220,23 @@ final class HeirPlanner {
   private void sendDraft(HeirPlan.Part part, Optional<CheckpointRef> manifest) {
     var draft =
         PrepareRequest.newBuilder()
-            .setTo(term.addressee(part.heir().incarnation()))
             .setOwner(part.owner().incarnation().value())
             .setDraft(part.draft())
             .addAllOpens(part.opens());
     manifest.ifPresent(it -> draft.setManifest(StateWire.place(it.place())));
+    send(part.heir(), draft).thenAccept(reply -> part.isKept().set(reply.getKeepsDraft()));
+  }
+
+  private CompletableFuture<PrepareReply> send(ServerState heir, PrepareRequest.Builder draft) {
+    draft.setTo(term.addressee(heir.incarnation()));
     Network network = term.network();
     PrepareRequest request =
         network.version().allows(ClusterVersion.V7)
             ? draft.build()
             : DraftedOpens.withoutDraft(draft.build());
-    Network.withoutThrowing(
-            () ->
-                network.call(
-                    part.heir().address(),
-                    HostingGrpc.getPrepareMethod(),
-                    request,
-                    term.timeouts().call()))
-        .thenAccept(reply -> part.isKept().set(reply.getKeepsDraft()));
+    return Network.withoutThrowing(
+        () ->
+            network.call(
+                heir.address(), HostingGrpc.getPrepareMethod(), request, term.timeouts().call()));
   }
 }

@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.ServerState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,19 @@ public final class Reassigner {
   /** Has heirs read ahead for the shards of these servers, which may be dead. For any thread. */
   public void prepareForLossOf(Predicate<ServerState> isLost) {
     term.engine().postAhead(transaction -> prepare(transaction, isLost));
+  }
+
+  /** Has the planned heirs read the part of a log that no fence will change. For any thread. */
+  public void readAhead(StoragePath log, List<Span> sealed) {
+    term.engine().postAhead(transaction -> readAhead(transaction.state(), log, sealed));
+  }
+
+  private void readAhead(ClusterState state, StoragePath path, List<Span> sealed) {
+    planner
+        .ownerOf(path)
+        .map(owner -> state.manifests().tailOf(owner, sealed))
+        .filter(log -> !log.tail().isEmpty() && log.tailBytes() <= LONGEST_TAIL_BYTES)
+        .ifPresent(planner::sendTail);
   }
 
   /** Goes on with work that was posted ahead, once no plan for the server is being worked out. */

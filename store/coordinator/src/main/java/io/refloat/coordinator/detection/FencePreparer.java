@@ -3,6 +3,7 @@ package io.refloat.coordinator.detection;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
+import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +30,18 @@ public final class FencePreparer {
   /** So that a rack which flaps does not keep its writers making segments. */
   private final Duration betweenPreparations;
 
+  private final BiConsumer<StoragePath, List<Span>> onSealed;
   private final Metrics.Counter prepared;
   private final Map<StoragePath, Long> preparedAtNanos = new HashMap<>();
 
+  /** {@code onSealed} is given each log with the spans that no fence will change. */
   public FencePreparer(
-      SharedStorage storage, ClusterTopology topology, Environment environment, Timeouts timeouts) {
+      SharedStorage storage,
+      ClusterTopology topology,
+      Environment environment,
+      Timeouts timeouts,
+      BiConsumer<StoragePath, List<Span>> onSealed) {
+    this.onSealed = onSealed;
     this.storage = storage;
     this.topology = topology;
     this.environment = environment;
@@ -65,7 +74,7 @@ public final class FencePreparer {
 
   private void run(StoragePath path, long startNanos) {
     try {
-      var _ = storage.prepareFence(path);
+      onSealed.accept(path, storage.prepareFence(path));
       prepared.increment();
       log.info("Prepared the fence of {} in {} ms", path, environment.since(startNanos).toMillis());
     } catch (StorageException e) {

@@ -34,6 +34,7 @@ public final class Checkpointer {
   private final Environment environment;
   private final HotBlockLists hotLists;
 
+  private final RecoveryWarmup warmup = new RecoveryWarmup();
   private Written recorded = Written.nothing();
   private long lastFile;
   private boolean failing;
@@ -162,9 +163,9 @@ public final class Checkpointer {
     if (host.reports().record(reportOf(round.written(), round.tail()))) {
       recorded = round.written();
       tail = round.tail();
-      if (lastFile <= RecoveryWarmup.ROUNDS) {
+      if (!warmup.isDone()) {
         host.lifetime()
-            .start("read-back", () -> RecoveryWarmup.sample(storage, incarnation, round.written()));
+            .start("read-back", () -> warmup.sample(storage, incarnation, round.written()));
       }
     } else {
       host.lifetime().end("the coordinator has declared it dead");

@@ -10,6 +10,7 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,16 +21,19 @@ import org.slf4j.LoggerFactory;
 final class RecoveryWarmup {
   private static final Logger log = LoggerFactory.getLogger(RecoveryWarmup.class);
 
-  /** After so many, what a recovery reads with has been compiled. */
-  static final int ROUNDS = 8;
+  /** After so many, what a recovery reads with has been compiled. Each costs a call. */
+  private static final int RUNS = 300;
 
-  private static final int MOST_RUNS = 400;
   private static final long MOST_BYTES = 2 << 20;
 
-  private RecoveryWarmup() {}
+  private final AtomicInteger runsLeft = new AtomicInteger(RUNS);
+
+  boolean isDone() {
+    return runsLeft.get() <= 0;
+  }
 
   /** Blocks. Nothing depends on it, and a later round may have let the files go meanwhile. */
-  static void sample(SharedStorage storage, long incarnation, Written round) {
+  void sample(SharedStorage storage, long incarnation, Written round) {
     var manifest = new CheckpointReader(storage, incarnation, round.place());
     var runs = new ArrayList<CheckpointedRun>();
     long bytes = 0;
@@ -37,11 +41,12 @@ final class RecoveryWarmup {
       for (Map.Entry<Epoch, Listing> shard : round.manifest().epochs().entrySet()) {
         Listing listing = shard.getValue();
         bytes += listing.runs().stream().mapToLong(run -> run.outline().tailBytes()).sum();
-        if (runs.size() >= MOST_RUNS || bytes > MOST_BYTES) {
+        if (runs.size() >= runsLeft.get() || bytes > MOST_BYTES) {
           break;
         }
         runs.addAll(manifest.runsOf(shard.getKey(), listing.flushedThrough()));
       }
+      runsLeft.addAndGet(-runs.size());
       long read = runs.stream().mapToLong(run -> run.tail().get().remaining()).sum();
       log.debug("Read back {} bytes of {} runs", read, runs.size());
     } catch (StorageException | CorruptDataException e) {

@@ -111,7 +111,7 @@ public final class RecoveryWire {
     return content.isEmpty() ? List.of() : List.of(ByteViews.of(content));
   }
 
-  private static Span decode(Stretch stretch) {
+  public static Span decode(Stretch stretch) {
     long first = stretch.getFirstEntry();
     long end = stretch.getEndEntry();
     if (first < 0 || end <= first || stretch.getBytes() < 0) {

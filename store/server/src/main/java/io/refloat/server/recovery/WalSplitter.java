@@ -108,6 +108,14 @@ public final class WalSplitter {
     }
   }
 
+  /** Begins to split a stretch that will probably be asked for. Never blocks. */
+  public synchronized void readAhead(long owner, Span stretch) {
+    var key = new Key(owner, stretch);
+    if (!slots.containsKey(key) && turns.getQueueLength() < MOST_QUEUED) {
+      slots.putLast(key, begin(key));
+    }
+  }
+
   private synchronized Slot slotFor(EditQuery wanted) {
     var key = new Key(wanted.dead(), wanted.stretch());
     Slot known = slots.get(key);
