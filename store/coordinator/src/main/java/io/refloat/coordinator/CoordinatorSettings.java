@@ -31,8 +31,8 @@ public record CoordinatorSettings(
     ClusterVersion firstVersion,
     boolean onlyCountVerdicts) {
 
-  /** About one segment of a log. */
-  public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
+  /** All of its heirs read such a tail from one file node, whose link carries it some 15 times. */
+  public static final long USUAL_SHORT_TAIL_BYTES = 128 << 10;
 
   public CoordinatorSettings {
     if (snapshotEvery < 0) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.assignment;
 
+import io.refloat.protocol.control.DeadLog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -130,12 +131,10 @@ final class HeirPlanner {
   }
 
   /** For a server that has a plan. */
-  void sendTail(FencedWalState log) {
-    List<ServerState> heirs = requireNonNull(plans.get(log.server())).heirs();
-    var request =
-        PrepareRequest.newBuilder()
-            .setOwner(log.server().value())
-            .addAllSealedTail(StateWire.deadLog(log, List.of()).getTailList());
+  void sendTail(DeadLog log) {
+    var owner = new IncarnationId(log.getIncarnation());
+    List<ServerState> heirs = requireNonNull(plans.get(owner)).heirs();
+    var request = PrepareRequest.newBuilder().setOwner(owner.value()).setSealed(log);
     if (term.network().version().allows(ClusterVersion.V7)) {
       term.environment().start("prepare", () -> heirs.forEach(heir -> send(heir, request)));
     }

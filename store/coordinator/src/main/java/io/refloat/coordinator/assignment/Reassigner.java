@@ -35,6 +35,7 @@ public final class Reassigner {
 
   private final Term term;
   private final HeirPlanner planner;
+  private final WalSplitPlanner tails;
   private final PlacementGate gate;
   private final CommandDispatcher commands;
   private final FailureDetector detector;
@@ -44,12 +45,14 @@ public final class Reassigner {
   Reassigner(
       Term term,
       HeirPlanner planner,
+      WalSplitPlanner tails,
       PlacementGate gate,
       CommandDispatcher commands,
       FailureDetector detector,
       BiPredicate<ClusterState, IncarnationId> isFit) {
     this.term = term;
     this.planner = planner;
+    this.tails = tails;
     this.gate = gate;
     this.commands = commands;
     this.detector = detector;
@@ -78,7 +81,7 @@ public final class Reassigner {
         .ownerOf(path)
         .map(owner -> state.manifests().tailOf(owner, sealed))
         .filter(log -> !log.tail().isEmpty() && log.tailBytes() <= LONGEST_TAIL_BYTES)
-        .ifPresent(planner::sendTail);
+        .ifPresent(log -> planner.sendTail(tails.describe(state, log)));
   }
 
   /** Goes on with work that was posted ahead, once no plan for the server is being worked out. */

@@ -38,9 +38,9 @@ public final class ShardPreparer {
       var epochs = RecoveryWire.decode(request.getEpochsList());
       attempt(() -> heir.prepared().prepare(request.getOwner(), place, epochs), () -> {});
     }
-    request
-        .getSealedTailList()
-        .forEach(it -> heir.stretches().readAhead(request.getOwner(), RecoveryWire.decode(it)));
+    if (request.hasSealed()) {
+      RecoveryWire.decode(request.getSealed()).readAhead(heir);
+    }
     cacheEndsOf(request.getFilesList().stream().map(ControlWire::decodeFile).toList());
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.server.recovery;
 
+import java.util.TreeMap;
 import io.refloat.protocol.Address;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.storage.FencedLog.Span;
@@ -51,6 +52,22 @@ public record FencedWal(
     Collections.rotate(order, -stretch);
     Collections.rotate(order.subList(1, order.size()), -(stretch / order.size()));
     return order;
+  }
+
+  /**
+   * Has each stretch read by whoever will be asked for it, and never blocks. To ask a splitter for
+   * no edits does that, and opens the connection too.
+   */
+  public void readAhead(RecoveryContext heir) {
+    for (int index = 0; index < tail.size(); index++) {
+      List<Splitter> order = splittersOf(index);
+      if (order.isEmpty() || order.getFirst().incarnation() == heir.incarnation()) {
+        heir.stretches().readAhead(incarnation, tail.get(index));
+      } else {
+        var none = new EditQuery(incarnation, tail.get(index), new TreeMap<>(), 0);
+        var _ = WalSpanSource.send(heir, order.getFirst(), RecoveryWire.encode(order.getFirst(), none));
+      }
+    }
   }
 
   long tailBytes() {

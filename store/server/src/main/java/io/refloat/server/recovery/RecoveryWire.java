@@ -1,5 +1,6 @@
 package io.refloat.server.recovery;
 
+import io.refloat.protocol.control.DeadLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.protocol.Address;
@@ -31,8 +32,12 @@ public final class RecoveryWire {
             .findAny()
             .orElseThrow(
                 () -> new IllegalArgumentException("it lacks the log of incarnation " + dead));
+    return decode(log);
+  }
+
+  public static FencedWal decode(DeadLog log) {
     return new FencedWal(
-        dead,
+        log.getIncarnation(),
         log.getTailList().stream().map(RecoveryWire::decode).toList(),
         log.getSplittersList().stream()
             .map(it -> new Splitter(it.getIncarnation(), Address.parse(it.getAddress())))
@@ -111,7 +116,7 @@ public final class RecoveryWire {
     return content.isEmpty() ? List.of() : List.of(ByteViews.of(content));
   }
 
-  public static Span decode(Stretch stretch) {
+  private static Span decode(Stretch stretch) {
     long first = stretch.getFirstEntry();
     long end = stretch.getEndEntry();
     if (first < 0 || end <= first || stretch.getBytes() < 0) {

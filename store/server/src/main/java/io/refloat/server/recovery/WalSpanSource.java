@@ -126,13 +126,15 @@ final class WalSpanSource {
     }
   }
 
+  static CompletableFuture<FetchEditsReply> send(RecoveryContext heir, Splitter splitter, FetchEditsRequest request) {
+    return heir.network().call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
+  }
+
   /** Empty if the splitter has been left. */
   private Optional<FetchEditsReply> call(
       Splitter splitter, FetchEditsRequest request, SlowSplitterDetector.Fetch fetch)
       throws InterruptedException {
-    CompletableFuture<FetchEditsReply> call =
-        heir.network()
-            .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
+    CompletableFuture<FetchEditsReply> call = send(heir, splitter, request);
     do {
       try {
         return Optional.of(environment.await(call, JUDGE_EVERY));
