@@ -33,7 +33,7 @@ import java.util.Optional;
  * ready in its start-up cache.
  */
 final class AotTrainingRun {
-  private static final Duration LONGEST = Duration.ofMinutes(1);
+  private static final Duration LONGEST = Duration.ofMinutes(3);
 
   private static final List<String> COMMANDS =
       List.of(

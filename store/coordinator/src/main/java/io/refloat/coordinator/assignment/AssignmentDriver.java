@@ -68,7 +68,8 @@ public final class AssignmentDriver {
     this.unplaced = new PlacementQueue(term, pending, gate, loads, slowOpens, quarantine);
     this.flushes = new StalledFlushes(term);
     this.reassigner =
-        new Reassigner(term, new HeirPlanner(term, loads), tails, gate, commands, detector, this::isFit);
+        new Reassigner(
+            term, new HeirPlanner(term, loads), tails, gate, commands, detector, this::isFit);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */

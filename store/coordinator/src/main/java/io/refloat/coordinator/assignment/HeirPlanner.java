@@ -1,6 +1,5 @@
 package io.refloat.coordinator.assignment;
 
-import io.refloat.protocol.control.DeadLog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,7 +13,6 @@ import io.refloat.coordinator.placement.ShardPlacement;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
-import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.LoggedState;
 import io.refloat.coordinator.state.ServerState;
@@ -27,6 +25,7 @@ import io.refloat.procedure.Transaction;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.PrepareReply;
 import io.refloat.protocol.control.PrepareRequest;

@@ -1,6 +1,5 @@
 package io.refloat.server.recovery;
 
-import java.util.TreeMap;
 import io.refloat.protocol.Address;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.storage.FencedLog.Span;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * What a dead server left.
@@ -65,7 +65,8 @@ public record FencedWal(
         heir.stretches().readAhead(incarnation, tail.get(index));
       } else {
         var none = new EditQuery(incarnation, tail.get(index), new TreeMap<>(), 0);
-        var _ = WalSpanSource.send(heir, order.getFirst(), RecoveryWire.encode(order.getFirst(), none));
+        var _ =
+            WalSpanSource.send(heir, order.getFirst(), RecoveryWire.encode(order.getFirst(), none));
       }
     }
   }

@@ -1,11 +1,11 @@
 package io.refloat.server.recovery;
 
-import io.refloat.protocol.control.DeadLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.Stretch;

@@ -126,8 +126,10 @@ final class WalSpanSource {
     }
   }
 
-  static CompletableFuture<FetchEditsReply> send(RecoveryContext heir, Splitter splitter, FetchEditsRequest request) {
-    return heir.network().call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
+  static CompletableFuture<FetchEditsReply> send(
+      RecoveryContext heir, Splitter splitter, FetchEditsRequest request) {
+    return heir.network()
+        .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
   }
 
   /** Empty if the splitter has been left. */

@@ -1,22 +1,22 @@
 package io.refloat.drill.simulated.files;
 
-import io.refloat.protocol.control.InspectRequest;
-import io.refloat.protocol.control.HostingGrpc;
-import io.refloat.protocol.Network;
-import io.refloat.protocol.Address;
-import io.refloat.client.Scan;
-import io.refloat.client.RowChange;
-import io.refloat.client.OperationRequest;
-import io.refloat.client.Family;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Random;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,12 +50,18 @@ class RackBlackoutTest {
         UnaryOperator.identity(),
         cluster -> {
           var splits = OperationRequest.evenHexSplits(80);
-          cluster.client.admin().run(OperationRequest.createTable("u", List.of(Family.named("f")), splits));
+          cluster
+              .client
+              .admin()
+              .run(OperationRequest.createTable("u", List.of(Family.named("f")), splits));
           var random = new Random(3);
           for (ByteString row : splits) {
             byte[] value = new byte[32 << 10];
             random.nextBytes(value);
-            cluster.client.table("u").write(RowChange.of(row).put("f", row, ByteString.copyFrom(value)));
+            cluster
+                .client
+                .table("u")
+                .write(RowChange.of(row).put("f", row, ByteString.copyFrom(value)));
           }
           long tails = 2 * 8 * (32 << 10);
 
@@ -63,7 +69,8 @@ class RackBlackoutTest {
           cluster.sleep(150);
           long early = logBytesReadBySurvivors(cluster);
           assertThat(cluster.evicted()).isEmpty();
-          assertThat(cluster.client.table("u").scan(Scan.all()).stream().count()).isEqualTo(splits.size());
+          assertThat(cluster.client.table("u").scan(Scan.all()).stream().count())
+              .isEqualTo(splits.size());
 
           assertThat(early).isBetween(tails * 3 / 4, tails * 3 / 2);
           assertThat(logBytesReadBySurvivors(cluster)).isEqualTo(early);
@@ -75,7 +82,13 @@ class RackBlackoutTest {
     var request = InspectRequest.getDefaultInstance();
     return cluster.status().getServersList().stream()
         .filter(it -> !it.getRack().equals("rack-5"))
-        .map(it -> network.call(Address.parse(it.getAddress()), HostingGrpc.getInspectMethod(), request, Duration.ofSeconds(1)))
+        .map(
+            it ->
+                network.call(
+                    Address.parse(it.getAddress()),
+                    HostingGrpc.getInspectMethod(),
+                    request,
+                    Duration.ofSeconds(1)))
         .mapToLong(reply -> reply.join().getLogBytesSplit())
         .sum();
   }
