@@ -9,6 +9,7 @@ import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.KeySelection;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
@@ -31,6 +32,7 @@ class ReadBenchmark {
   private static final long STEP_MICROS = 10_000_000;
 
   private enum Rows {
+    ONE_POINT(1, 0),
     ONE_RANDOM_CELL(1, 100),
     TEN_RANDOM_CELLS(10, 100),
     SERIES(360, 0);
@@ -65,6 +67,7 @@ class ReadBenchmark {
       cluster.replaceCache(1 << 30);
       Shard warm = cluster.open(files).shard();
       time(rows + ": scan, a cell", CELLS, () -> scan(warm, Selection.NEWEST));
+      time(rows + ": scan in reverse, a cell", CELLS, () -> scanInReverse(warm));
       time(rows + ": scan of the last twelfth, a stored cell", CELLS, () -> scan(warm, last));
       time(rows + ": get", gets, () -> get(warm, gets, count, Selection.NEWEST));
       time(rows + ": get of a column", 100_000, () -> get(warm, 100_000, count, one));
@@ -119,6 +122,18 @@ class ReadBenchmark {
       from =
           shard
               .scan(new ScanSpec(new KeyRange(from, new byte[0]), selection, null, 1000, 1 << 20))
+              .resumeAt();
+    }
+  }
+
+  private static void scanInReverse(Shard shard) {
+    for (byte[] end = {}; end != null; ) {
+      var left = new KeyRange(new byte[0], end);
+      end =
+          shard
+              .scan(
+                  new ScanSpec(
+                      left, Selection.NEWEST, null, 1000, 1 << 20, true, true, KeySelection.ALL))
               .resumeAt();
     }
   }

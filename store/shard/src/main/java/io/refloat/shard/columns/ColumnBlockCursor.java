@@ -102,10 +102,15 @@ public final class ColumnBlockCursor implements BlockCursor {
       enterRow(row - 1);
     }
     StoredCell found = next < 0 ? null : next();
+    restart();
+    return found == null ? null : found.copy();
+  }
+
+  /** Makes it as if it had not moved, but keeps what it has decoded. */
+  public void restart() {
     next = 0;
     row = -1;
     rowEnd = 0;
-    return found == null ? null : found.copy();
   }
 
   /**

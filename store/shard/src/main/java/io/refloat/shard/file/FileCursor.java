@@ -7,6 +7,7 @@ import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.columns.ColumnBlockCursor;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class FileCursor implements CellCursor {
   private final List<RowBlockCursor> path = new ArrayList<>(3);
 
   private BlockCursor cells = new RowBlockCursor(EMPTY_BLOCK);
+  private @Nullable BlockHandle block;
 
   FileCursor(
       SortedFile file,
@@ -113,7 +115,8 @@ final class FileCursor implements CellCursor {
       }
       IndexEntry entry = IndexEntry.of(found);
       if (entry instanceof IndexEntry.Block) {
-        passed = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values).lastBefore(key);
+        open(entry.extent());
+        passed = cells.lastBefore(key);
         return passed != null ? passed : below;
       }
       index = new RowBlockCursor(indexes.apply(entry.extent()));
@@ -161,7 +164,7 @@ final class FileCursor implements CellCursor {
   private boolean descendTo(StoredCell found) {
     IndexEntry entry = IndexEntry.of(found);
     if (entry instanceof IndexEntry.Block) {
-      cells = CellBlockBuilder.cursorOf(blocks.apply(entry.extent()), values);
+      open(entry.extent());
       nearsEndOfRange = !found.isBeforeEndOf(file.ref().range());
       return true;
     }
@@ -170,6 +173,16 @@ final class FileCursor implements CellCursor {
     }
     path.add(new RowBlockCursor(indexes.apply(entry.extent())));
     return false;
+  }
+
+  /** A scan in reverse enters a block twice for each row, and must not decode it each time. */
+  private void open(BlockHandle wanted) {
+    if (cells instanceof ColumnBlockCursor columns && wanted.equals(block)) {
+      columns.restart();
+    } else {
+      cells = CellBlockBuilder.cursorOf(blocks.apply(wanted), values);
+      block = wanted;
+    }
   }
 
   /** Whether nothing after an entry's cells can be wanted. */
