@@ -164,6 +164,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The gateway: bounding callers that we did not write](gateway-bounds.md)
 - [A table has the granularity that it reports](gateway-granularity.md)
 - [Filters in the servers](filters.md)
+- [What a dashboard's reads cost](dashboards.md)
+- [Finding who is slow](finding-who-is-slow.md)
 - [Scanning in reverse](reverse-scans.md)
 - [The web console](console.md)
 - [Metrics, health checks and the configuration file](metrics.md)

@@ -252,3 +252,6 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | Not yet judged independently. Every such write now waits for a file node's clock instead, which this check does not count |
 | `SnapshotRun`, `SnapshotTrial` | One class each | Their shared parts are `TrialRun` and `PatientOperator` | The same calls and draws |
 | `ClusterScenario` | No leftovers | The same, but for the one staged load that a trial of `AttachFiles` sets up without its operation | As strict. `TransferCrashTest` has both operations |
+| The shard's `ModelTest`, `PushdownTest`, the drills' model | No filters on keys or values | Draw them, and `getAll` | Not yet judged independently. The first two draw other cases from the same seeds. In the drills a third of the reads are narrowed, by a generator of their own, and those without values are checked only by timestamps and counts |
+| `ByteRegexTest` | In the gateway; a dot missed a newline | In `filter`; it does so after `(?-s)`, which gateways put first | Not yet judged independently. The same cases otherwise |
+| The planted bugs `wide-row-torn` and `tombstone-cuts-row` | | The same lines, among new neighbours | They apply, and were not run again |

@@ -14,6 +14,6 @@ Such a key may be no row's, and then reads as an empty row. `RowWalk` hides the 
 A page goes to the shard with the highest key that its range can hold. Keys have at most 4 KB, so that key exists (`ScanKeys`), and routing needs no second rule.
 The rest of a row that was cut is fetched forward, as in any scan.
 
-**Not done.** Nothing is read ahead backwards, so a long reversed scan of a cold shard waits for storage at every block. Its speed has not been measured.
+**Not done.** Nothing is read ahead backwards, so a long reversed scan of a cold shard waits for storage at every block. From memory a row [takes 3 to 4 µs](dashboards.md), about six times what it does forward.
 
 **Tests.** The shard's `ModelTest` repeats each of its scans in reverse. The drills' model draws three scans in eight reversed, through splits, moves and faults. `ReverseScanTest` and `ForeignClientsTest` use the real clients.
