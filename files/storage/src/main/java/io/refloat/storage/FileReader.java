@@ -1,7 +1,9 @@
 package io.refloat.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Reads ranges of an immutable file. Safe to share between threads; holds nothing to release. */
@@ -33,5 +35,13 @@ public interface FileReader {
    */
   default Supplier<ByteBuffer> beginRead(long offset, int length) {
     return () -> read(offset, length);
+  }
+
+  /** The same, but the read is under way at once even in storage that needs a thread for that. */
+  default Supplier<ByteBuffer> beginRead(long offset, int length, Executor threads) {
+    CompletableFuture<Optional<ByteBuffer>> begun =
+        CompletableFuture.supplyAsync(() -> Optional.of(read(offset, length)), threads)
+            .exceptionally(_ -> Optional.empty());
+    return () -> begun.join().orElseGet(() -> read(offset, length));
   }
 }

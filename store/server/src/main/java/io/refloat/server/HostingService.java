@@ -80,7 +80,7 @@ final class HostingService {
   }
 
   private CompletableFuture<PrepareReply> prepare(PrepareRequest request) {
-    addressed(request.getTo()).preparer().prepare(DraftedOpens.withoutDraft(request));
+    addressed(request.getTo()).commands().prepare(request);
     return CompletableFuture.completedFuture(drafts.keep(request));
   }
 

@@ -13,7 +13,6 @@ import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.hosting.LocatorRefresher;
 import io.refloat.server.hosting.MemtableAccounting;
 import io.refloat.server.hosting.ShardOpener;
-import io.refloat.server.hosting.ShardPreparer;
 import io.refloat.server.hosting.TimeMarks;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
@@ -201,10 +200,6 @@ final class Incarnation {
 
   CommandHandler commands() {
     return commands;
-  }
-
-  ShardPreparer preparer() {
-    return opener.preparer();
   }
 
   WalSplitter stretches() {

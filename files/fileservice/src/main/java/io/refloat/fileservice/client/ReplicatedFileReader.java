@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ final class ReplicatedFileReader implements FileReader {
   public Supplier<ByteBuffer> beginRead(long offset, int count) {
     Objects.checkFromIndexSize(offset, count, length);
     return count == 0 ? () -> ByteBuffer.allocate(0) : new RangeRead(offset, count);
+  }
+
+  @Override
+  public Supplier<ByteBuffer> beginRead(long offset, int count, Executor threads) {
+    return beginRead(offset, count);
   }
 
   /** One range, a reply at a time. The first is asked for at once. */

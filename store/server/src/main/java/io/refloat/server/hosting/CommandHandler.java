@@ -3,9 +3,11 @@ package io.refloat.server.hosting;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.server.recovery.FencedWal;
 import io.refloat.server.recovery.RecoveryWire;
@@ -81,6 +83,14 @@ public final class CommandHandler {
 
   private boolean isFull() {
     return shards.all().size() >= mostShards;
+  }
+
+  /** For shards that this server will be given if their owner is dead. Never blocks. */
+  public void prepare(PrepareRequest request) {
+    for (ShardCommand open : request.getOpensList()) {
+      shards.expect(new HostedShardId(open.getShardId()), opener.longestHold());
+    }
+    opener.preparer().prepare(DraftedOpens.withoutDraft(request));
   }
 
   private boolean endsWithin(CompletableFuture<?> work, Duration wait)

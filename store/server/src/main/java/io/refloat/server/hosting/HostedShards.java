@@ -40,18 +40,28 @@ public final class HostedShards {
   public @Nullable CompletableFuture<?> whenServing(HostedShardId id) {
     HostedShard shard = find(id);
     if (shard == null) {
-      return awaited.size() < MOST_AWAITED ? awaitCommand(id) : null;
+      return awaited.size() < MOST_AWAITED ? awaitCommand(id, newsMayLeadBy) : null;
     }
     return shard.heldUntil().isDone() ? null : shard.heldUntil();
   }
 
-  private CompletableFuture<Boolean> awaitCommand(HostedShardId id) {
+  /**
+   * Says that a command to open the shard will probably come within {@code time}. Its requests then
+   * wait for that, however far a busy server lets them get ahead of it.
+   */
+  void expect(HostedShardId id, Duration time) {
+    if (awaited.size() < MOST_AWAITED) {
+      var _ = awaitCommand(id, time);
+    }
+  }
+
+  private CompletableFuture<Boolean> awaitCommand(HostedShardId id, Duration time) {
     var fresh = new CompletableFuture<Boolean>();
     CompletableFuture<Boolean> known = awaited.putIfAbsent(id, fresh);
     if (known != null) {
       return known;
     }
-    environment.after(find(id) == null ? newsMayLeadBy : Duration.ZERO, () -> stopAwaiting(id));
+    environment.after(find(id) == null ? time : Duration.ZERO, () -> stopAwaiting(id));
     return fresh;
   }
 

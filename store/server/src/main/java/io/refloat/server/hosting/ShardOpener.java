@@ -90,7 +90,12 @@ public final class ShardOpener {
     environment.after(longestHold, () -> shards.forEach(it -> it.heldUntil().complete(false)));
   }
 
-  public ShardPreparer preparer() {
+  /** For which requests wait for a shard here. */
+  Duration longestHold() {
+    return longestHold;
+  }
+
+  ShardPreparer preparer() {
     return preparer;
   }
 

@@ -15,7 +15,6 @@ import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
@@ -88,17 +86,7 @@ public final class CheckpointReader {
 
   /** Begins to read the end of a run, for whoever is first to ask for it {@link #prefetched}. */
   public void prepare(CheckpointedRun run, Executor threads) {
-    CompletableFuture<ByteBuffer> end = CompletableFuture.supplyAsync(run.tail(), threads);
-    // If that fails, whoever needs the bytes tries again.
-    Supplier<ByteBuffer> tail =
-        () ->
-            end.thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty())
-                .join()
-                .orElseGet(run.tail());
-    prepared.put(
-        new RunPlace(run.path(), run.offset()),
-        new CheckpointedRun(run.outline(), run.path(), run.file(), run.offset(), tail));
+    prepared.put(new RunPlace(run.path(), run.offset()), run.prefetched(threads));
   }
 
   /** The same run, with the read of its end begun. */

@@ -3,6 +3,7 @@ package io.refloat.shard.model;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +25,13 @@ public record CheckpointedRun(
   /** The same run, with the read of its tail begun. */
   public CheckpointedRun prefetched() {
     Supplier<ByteBuffer> begun = file.beginRead(tailStart(outline, offset), outline.tailBytes());
+    return new CheckpointedRun(outline, path, file, offset, begun);
+  }
+
+  /** The same in any storage, for which it may take one of the {@code threads}. */
+  public CheckpointedRun prefetched(Executor threads) {
+    Supplier<ByteBuffer> begun =
+        file.beginRead(tailStart(outline, offset), outline.tailBytes(), threads);
     return new CheckpointedRun(outline, path, file, offset, begun);
   }
 
