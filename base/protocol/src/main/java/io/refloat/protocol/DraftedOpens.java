@@ -21,7 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * fence need only name them. A draft has no epochs, and so can open nothing. For any thread.
  */
 public final class DraftedOpens {
-  private record Key(Addressee to, long draft) {}
+  /** Without the message itself, whose first hash code loads protobuf's reflection. */
+  private record Key(long generation, long incarnation, long draft) {
+    Key(Addressee to, long draft) {
+      this(to.getGeneration(), to.getIncarnation(), draft);
+    }
+  }
 
   private final Map<Key, List<ShardCommand>> drafts = new ConcurrentHashMap<>();
   private final Environment environment;

@@ -1,6 +1,5 @@
 package io.refloat.cli;
 
-import static io.refloat.cli.rehearsal.SampleRequests.TABLE;
 import static io.refloat.cli.rehearsal.SampleRequests.key;
 import static io.refloat.client.OperationRequest.mergeShards;
 import static io.refloat.client.OperationRequest.moveShard;
@@ -29,6 +28,7 @@ import java.time.Duration;
  * every survivor would load and link the classes of a recovery in the middle of its first blackout.
  */
 final class RecoveryTraining {
+  private static final String TABLE = "recovered";
   private static final String DOOMED = "doomed";
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
   private static final int SHARDS = 16;
@@ -53,7 +53,7 @@ final class RecoveryTraining {
         new FileNodeSettings(DOOMED + "-files", DOOMED, ANY_PORT, folder, layout.catalog());
     try (var storage = FileService.connect(layout.catalog());
         var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
-      var requests = new SampleRequests(client, environment);
+      var requests = new SampleRequests(client, TABLE, environment);
       try (var network = new GrpcNetwork();
           var ofFileNode = new GrpcNetwork();
           var _ = FileNode.start(fileNode, Disk.REAL, Timeouts.DEFAULT, ofFileNode, environment);

@@ -7,7 +7,11 @@ import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.environment.Environment;
+import io.refloat.environment.SilentNodes;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.probes.SilenceReports;
+import io.refloat.protocol.silence.SilenceGrpc;
 import io.refloat.server.ServerIdentity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -16,11 +20,13 @@ import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /**
- * Has one server after another inherit a small table, and a standby take over, all by the real
+ * Has a server inherit the shards of one after another, and a standby take over, all by the real
  * code. A real loss is nearly always a process's first, and without this half of its processor time
  * goes to linking, interpreting and compiling. See journal/recovery-rehearsal.md.
  */
@@ -43,15 +49,17 @@ public final class Rehearsal {
    * @param batches written before each loss, each of which leaves a run in every shard
    */
   public record Script(int losses, int shards, int batches, int valueBytes, int backlog) {
-    public static final Script OF_A_SERVER = new Script(8, 40, 2, 400, 80);
-    public static final Script OF_A_COORDINATOR = new Script(3, 256, 1, 8, 16);
+    public static final Script OF_A_SERVER = new Script(5, 64, 4, 300, 128);
+    public static final Script OF_A_COORDINATOR = new Script(3, 192, 1, 8, 16);
   }
 
   private final Environment environment;
   private final MemoryNetwork network;
   private final MemoryStorage storage;
   private final Queue<Coordinator> coordinators = new ArrayDeque<>();
-  private final Queue<StorageServer> servers = new ArrayDeque<>();
+  private final Deque<StorageServer> servers = new ArrayDeque<>();
+
+  private long suspicions;
 
   Rehearsal(Environment environment) {
     this.environment = environment;
@@ -64,19 +72,10 @@ public final class Rehearsal {
     try (var client =
         RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, network, environment)) {
       startCoordinator();
-      var requests = new SampleRequests(client, environment);
-      requests.awaitLive(startServer(1));
+      new SampleRequests(client, "none", environment).awaitLive(startServer("heir"));
       startCoordinator();
-      requests.create(script.shards());
-      requests.add(BATCH_ROWS, script.valueBytes());
-      client.admin().run(flushTable(SampleRequests.TABLE));
       for (int loss = 1; loss <= script.losses(); loss++) {
-        String heir = startServer(loss + 1);
-        write(requests, script);
-        requests.awaitLive(heir);
-
-        servers.remove().close();
-        restAfter(() -> requests.revisit(script.backlog()));
+        lose(startServer("doomed-" + loss), client, script);
       }
       coordinators.remove().close();
       return client.admin().status().getRecoveriesCount();
@@ -84,6 +83,32 @@ public final class Rehearsal {
       servers.forEach(StorageServer::close);
       coordinators.forEach(Coordinator::close);
     }
+  }
+
+  /** Its table is new, so that it gets at most half of all shards and has its heir planned. */
+  private void lose(String doomed, RefloatClient client, Script script)
+      throws InterruptedException {
+    var requests = new SampleRequests(client, doomed, environment);
+    requests.awaitLive(doomed);
+    requests.create(script.shards());
+    requests.add(BATCH_ROWS, Long.BYTES);
+    client.admin().run(flushTable(doomed));
+    write(requests, script);
+    suspectLastServer();
+    servers.removeLast().close();
+    restAfter(() -> requests.revisit(script.backlog()));
+  }
+
+  private void suspectLastServer() {
+    Set<String> doomed = Set.of(servers.getLast().address().toString());
+    var silent = new SilentNodes(doomed, Set.of(), Set.of(), Set.of());
+    network
+        .call(
+            servers.getFirst().address(),
+            SilenceGrpc.getReportMethod(),
+            SilenceReports.encode(silent, 1, ++suspicions),
+            Timeouts.DEFAULT.giveUp())
+        .join();
   }
 
   private void write(SampleRequests requests, Script script) throws InterruptedException {
@@ -109,8 +134,7 @@ public final class Rehearsal {
             CoordinatorSettings.of(name, name, address), environment, network.connect(), storage));
   }
 
-  private String startServer(int number) {
-    String name = "server-" + number;
+  private String startServer(String name) {
     var settings =
         ServerSettings.of(new ServerIdentity(name, name, new Address(name, 1)), COORDINATORS)
             .withHeap(HEAP_BYTES)

@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 
 /** Requests of the everyday kinds, to a table of their own. For one thread. */
 public final class SampleRequests {
-  public static final String TABLE = "rehearsal";
 
   private static final Duration MAX_AGE = Duration.ofDays(1);
   private static final String FAMILY = "f";
@@ -38,9 +37,9 @@ public final class SampleRequests {
   private final Environment environment;
   private int rows;
 
-  public SampleRequests(RefloatClient client, Environment environment) {
+  public SampleRequests(RefloatClient client, String table, Environment environment) {
     this.client = client;
-    this.table = client.table(TABLE);
+    this.table = client.table(table);
     this.environment = environment;
   }
 
@@ -59,7 +58,7 @@ public final class SampleRequests {
   public void create(int shards) {
     List<Family> families =
         List.of(Family.named(FAMILY).withMaxAge(MAX_AGE), Family.named(SERIES).withMaxAge(MAX_AGE));
-    client.admin().run(createTable(TABLE, families, evenHexSplits(shards)));
+    client.admin().run(createTable(table.name(), families, evenHexSplits(shards)));
   }
 
   /** Writes so many new rows. */
