@@ -7,6 +7,7 @@ import io.refloat.shard.PinnedMemtables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.WastedReads;
+import io.refloat.shard.file.BlockBatch;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
@@ -15,6 +16,7 @@ import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -148,11 +150,27 @@ final class ReadPath {
               ? List.of()
               : held.files().stream().filter(start::wouldWaitFor).toList();
       if (cold.size() >= 2) {
-        scope.rehearse(
-            () -> Prefetcher.forEach(environment, cold, it -> start.prefetch(it, scope)));
+        scope.rehearse(() -> fetch(cold, start, scope));
       }
     } finally {
       held.readers().leave();
+    }
+  }
+
+  /** Only the files that take more than one read get threads. */
+  private void fetch(List<SortedFile> cold, ReadStart start, ReadScope scope) {
+    var batch = new BlockBatch();
+    var fetches = new ArrayList<Runnable>();
+    fetches.add(() -> batch.fetch(scope, read -> environment.start("shard fetch", read)));
+    for (SortedFile file : cold) {
+      if (!start.addTo(batch, file)) {
+        fetches.add(() -> start.prefetch(file, scope));
+      }
+    }
+    if (fetches.size() == 1) {
+      fetches.getFirst().run();
+    } else {
+      Prefetcher.forEach(environment, fetches, Runnable::run);
     }
   }
 

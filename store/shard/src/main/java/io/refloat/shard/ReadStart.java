@@ -3,6 +3,7 @@ package io.refloat.shard;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.BlockBatch;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.KeyRange;
@@ -42,6 +43,11 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned, CellDemand demand) 
 
   CellCursor cursorOf(SortedFile file, ReadScope scope) {
     return scanned == null ? file.cursorOfRow(key, scope) : file.cursor(scope);
+  }
+
+  /** For a file that it would wait for. False if that needs a {@link #prefetch} instead. */
+  boolean addTo(BlockBatch batch, SortedFile file) {
+    return file.addTo(batch, key, demand, scanned != null);
   }
 
   void prefetch(SortedFile file, ReadScope scope) {

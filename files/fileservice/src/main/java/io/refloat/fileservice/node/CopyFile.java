@@ -3,6 +3,7 @@ package io.refloat.fileservice.node;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The open file of one copy. Only verified frames come out. */
-final class CopyFile implements AutoCloseable {
+final class CopyFile implements Closeable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
 

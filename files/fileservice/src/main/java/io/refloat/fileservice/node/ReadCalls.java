@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -15,7 +16,10 @@ import io.refloat.protocol.files.ReadManyReply;
 import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,7 +56,13 @@ final class ReadCalls implements AutoCloseable {
   }
 
   void readOne(ReadRequest request, StreamObserver<ReadReply> observer) {
-    answer(observer, () -> read(request));
+    answer(
+        observer,
+        () -> {
+          try (var copies = new OpenCopies()) {
+            return read(request, copies);
+          }
+        });
   }
 
   CompletableFuture<ReadManyReply> readMany(ReadManyRequest request) {
@@ -105,24 +115,26 @@ final class ReadCalls implements AutoCloseable {
     return reply;
   }
 
-  private ReadManyReply readEach(ReadManyRequest request) {
+  private ReadManyReply readEach(ReadManyRequest request) throws IOException {
     var reply = ReadManyReply.newBuilder();
     long room = MAX_REPLY_BYTES;
-    for (ReadRequest read : request.getReadsList()) {
-      room -= Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
-      if (room < 0) {
-        throw Status.INVALID_ARGUMENT
-            .withDescription("the reads of one call may take at most 4 MiB")
-            .asRuntimeException();
+    try (var copies = new OpenCopies()) {
+      for (ReadRequest read : request.getReadsList()) {
+        room -= Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
+        if (room < 0) {
+          throw Status.INVALID_ARGUMENT
+              .withDescription("the reads of one call may take at most 4 MiB")
+              .asRuntimeException();
+        }
+        reply.addResults(resultOf(read, copies));
       }
-      reply.addResults(resultOf(read));
     }
     return reply.build();
   }
 
-  private ReadManyReply.Result.Builder resultOf(ReadRequest request) {
+  private ReadManyReply.Result.Builder resultOf(ReadRequest request, OpenCopies copies) {
     try {
-      return ReadManyReply.Result.newBuilder().setReply(read(request));
+      return ReadManyReply.Result.newBuilder().setReply(read(request, copies));
     } catch (IOException e) {
       return failed(FileNodeErrors.diskFailed(e).getStatus());
     } catch (StatusRuntimeException e) {
@@ -136,20 +148,21 @@ final class ReadCalls implements AutoCloseable {
         .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
   }
 
-  private ReadReply read(ReadRequest request) throws IOException {
+  private ReadReply read(ReadRequest request, OpenCopies copies) throws IOException {
     FileNodeErrors.checkAddressee(name, request.getNode());
     if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
       throw Status.INVALID_ARGUMENT
           .withDescription("a read needs an offset below its limit")
           .asRuntimeException();
     }
-    return read(SegmentId.of(request.getSegment()), request);
+    return read(SegmentId.of(request.getSegment()), request, copies);
   }
 
-  private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {
+  private ReadReply read(SegmentId segment, ReadRequest request, OpenCopies copies)
+      throws IOException {
     int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
-    try (CopyFile file =
-        request.getSkipBelow() == 0 ? folder.openToRead(segment) : searches.open(segment)) {
+    try {
+      CopyFile file = copies.open(segment, request.getSkipBelow() != 0);
       long offset =
           request.getSkipBelow() == 0
               ? request.getOffset()
@@ -169,5 +182,33 @@ final class ReadCalls implements AutoCloseable {
     }
     scrubber.suspect(segment);
     throw FileNodeErrors.damaged(segment, request.getOffset());
+  }
+
+  /** The copies that one call has open. An heir's hundreds of reads are of a few of them. */
+  private final class OpenCopies implements Closeable {
+    private static final int MOST_OPEN = 16;
+
+    private final Map<SegmentId, CopyFile> bySegment = new HashMap<>();
+    private final Closer all = Closer.create();
+    private int count;
+
+    CopyFile open(SegmentId segment, boolean toSeek) throws IOException {
+      CopyFile known = toSeek ? null : bySegment.get(segment);
+      if (known != null) {
+        return known;
+      }
+      if (++count % MOST_OPEN == 0) {
+        close();
+      }
+      CopyFile file = all.register(toSeek ? searches.open(segment) : folder.openToRead(segment));
+      bySegment.put(segment, file);
+      return file;
+    }
+
+    @Override
+    public void close() throws IOException {
+      bySegment.clear();
+      all.close();
+    }
   }
 }

@@ -32,7 +32,7 @@ public final class BlockCache {
   }
 
   private final CacheStore<Key> blocks;
-  private final Map<Key, CompletableFuture<byte @Nullable []>> loading = new ConcurrentHashMap<>();
+  private final Map<Key, Load> loading = new ConcurrentHashMap<>();
   private volatile boolean wasRead;
 
   public BlockCache(long capacityBytes) {
@@ -99,11 +99,11 @@ public final class BlockCache {
   }
 
   private byte @Nullable [] get(Key key, Supplier<byte @Nullable []> load) {
-    var ours = new CompletableFuture<byte @Nullable []>();
-    CompletableFuture<byte @Nullable []> theirs = loading.putIfAbsent(key, ours);
+    var ours = new Load(key);
+    Load theirs = loading.putIfAbsent(key, ours);
     if (theirs != null) {
       // If that read fails we make our own, since its failure may be only its caller's.
-      byte[] shared = theirs.join();
+      byte[] shared = theirs.block.join();
       return shared != null ? shared : loadUnlessPresent(key, load);
     }
     byte[] block = null;
@@ -111,8 +111,29 @@ public final class BlockCache {
       block = loadUnlessPresent(key, load);
       return block;
     } finally {
-      loading.remove(key);
-      ours.complete(block);
+      ours.end(block);
+    }
+  }
+
+  /** Null if the block is being loaded already. Otherwise those who miss it now wait for this. */
+  @Nullable Load tryBeginLoad(StoragePath file, long offset) {
+    var ours = new Load(new Key(file, offset, 0));
+    return loading.putIfAbsent(ours.key, ours) == null ? ours : null;
+  }
+
+  /** The read of a block, which all who miss it share. */
+  final class Load {
+    private final Key key;
+    private final CompletableFuture<byte @Nullable []> block = new CompletableFuture<>();
+
+    private Load(Key key) {
+      this.key = key;
+    }
+
+    /** With null, if it has failed. Only the first call counts. */
+    void end(byte @Nullable [] loaded) {
+      loading.remove(key, this);
+      block.complete(loaded);
     }
   }
 

@@ -53,6 +53,12 @@ final class BlockReader implements Function<BlockHandle, byte[]> {
     return checked(path, extent, () -> BlockCodec.unpack(source.read(extent)));
   }
 
+  /** The same, but null for a block that would have to be charged before it is unpacked. */
+  static byte @Nullable [] loadIfOrdinary(StoragePath path, BlockHandle extent, ReadAhead source) {
+    return BlockReader.<byte @Nullable []>checked(
+        path, extent, () -> unpackIfOrdinary(source.read(extent)));
+  }
+
   /** All from the next block up to {@code end} will be asked for, and is best read at once. */
   void expectUpTo(long end) {
     expectedEnd = end;
@@ -146,7 +152,8 @@ final class BlockReader implements Function<BlockHandle, byte[]> {
     }
   }
 
-  private static byte[] checked(StoragePath path, BlockHandle extent, Supplier<byte[]> load) {
+  private static <T extends @Nullable Object> T checked(
+      StoragePath path, BlockHandle extent, Supplier<T> load) {
     try {
       return load.get();
     } catch (CorruptDataException | LZ4Exception e) {

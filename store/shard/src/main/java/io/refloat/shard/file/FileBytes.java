@@ -4,6 +4,8 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.storage.FileReader;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The bytes of a sorted file: a whole stored file, part of one, or some memory. */
 public interface FileBytes {
@@ -11,6 +13,11 @@ public interface FileBytes {
 
   /** As {@link FileReader#read}. */
   ByteBuffer read(long offset, int count);
+
+  /** As {@link FileReader#beginRead(long, int, Executor)}. */
+  default Supplier<ByteBuffer> beginRead(long offset, int count, Executor threads) {
+    return () -> read(offset, count);
+  }
 
   /** The same bytes, for blocks of cells: those are cached one by one, or not at all. */
   default FileBytes uncached() {
@@ -38,6 +45,12 @@ public interface FileBytes {
     @Override
     public ByteBuffer read(long offset, int count) {
       return file.read(start + Objects.checkFromIndexSize(offset, count, length), count);
+    }
+
+    @Override
+    public Supplier<ByteBuffer> beginRead(long offset, int count, Executor threads) {
+      return file.beginRead(
+          start + Objects.checkFromIndexSize(offset, count, length), count, threads);
     }
   }
 }

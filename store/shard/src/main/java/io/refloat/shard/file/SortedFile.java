@@ -2,6 +2,7 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.CellBounds;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.CellDemand;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
@@ -270,6 +271,27 @@ public final class SortedFile {
     byte[] index = ifPresent(section.extent());
     StoredCell entry = index == null ? null : new RowBlockCursor(index).seek(key);
     return entry == null || ifPresent(IndexEntry.of(entry).extent()) == null;
+  }
+
+  /**
+   * For a seek that would wait. Adds its block of cells to the batch, if that is all that it lacks,
+   * and says whether it has.
+   */
+  public boolean addTo(BlockBatch batch, StoredCell key, CellDemand demand, boolean isScan) {
+    if (!covers(key)
+        || reader.isReadWhole()
+        || !(descend(key, this::ifPresent) instanceof IndexEntry.Section section)) {
+      return false;
+    }
+    byte[] index =
+        isScan || ifPresent(section.filter()) != null ? ifPresent(section.extent()) : null;
+    List<BlockHandle> extents =
+        index == null
+            ? List.of()
+            : BlockBatch.extentsAt(key, new RowBlockCursor(index), demand, isScan);
+    return !extents.isEmpty()
+        && extents.getLast().end() <= reader.length()
+        && batch.add(new BlockBatch.Read(ref.path(), reader.uncached(), cache, extents));
   }
 
   private boolean covers(StoredCell key) {
