@@ -6,6 +6,7 @@ import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.increment;
 import static io.refloat.shard.fixture.Words.put;
 import static io.refloat.shard.fixture.Words.putAt;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +83,28 @@ class InheritanceTest {
     var scan = new ScanSpec(KeyRange.ALL, Selection.NEWEST, null, 100, 1 << 20);
 
     assertThat(heir.shard().scan(scan).rows()).hasSize(RUNS + 2);
+  }
+
+  @Test
+  void aShortScanReadsEachRunOnceWhereverItBegins() throws InterruptedException {
+    for (int run = 0; run < RUNS; run++) {
+      for (int row = run; row < 1_000; row += RUNS) {
+        shard.write("row %03d".formatted(row), put("f:a", "v".repeat(100)));
+      }
+      shard.splitAhead();
+    }
+    ShardRecord record = shard.die();
+
+    for (int row = 0; row < 300; row += 7) {
+      cluster.replaceCache(1 << 20);
+      HostedShard heir = cluster.open(record);
+      AtomicInteger reads = cluster.countReads();
+      var range = new KeyRange("row %03d".formatted(row).getBytes(UTF_8), new byte[0]);
+
+      assertThat(heir.shard().scan(new ScanSpec(range, Selection.NEWEST, null, 10, 1 << 20)).rows())
+          .hasSize(10);
+      assertThat(reads).hasValue(RUNS);
+    }
   }
 
   @Test
