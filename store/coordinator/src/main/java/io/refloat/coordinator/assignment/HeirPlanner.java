@@ -132,7 +132,7 @@ final class HeirPlanner {
   /** For a server that has a plan. */
   void sendTail(DeadLog log) {
     var owner = new IncarnationId(log.getIncarnation());
-    List<ServerState> heirs = requireNonNull(plans.get(owner)).heirs();
+    List<ServerState> heirs = requireNonNull(plans.get(owner)).heirs.servers();
     var request = PrepareRequest.newBuilder().setOwner(owner.value()).setSealed(log);
     if (term.network().version().allows(ClusterVersion.V7)) {
       term.environment().start("prepare", () -> heirs.forEach(heir -> send(heir, request)));
