@@ -38,7 +38,7 @@ One run on a local cluster, with the quick compiler alone.
 | | before | now |
 |---|---|---|
 | U3, ten columns of 1,500,000 | 5 to 8 s through a gateway | 4-5 ms, and 8-11 through a gateway by range, prefix or count, as in a row of 1,000. A row of 300 MB gives its key and its first cells |
-| U5, the head of a queue after a million jobs | 2.9 s | 5 to 89 ms at any age, against 4 when new, if the head is read once in 10,000 jobs. **Bounded, but not flat**: dead cells go only once reads have wasted as much as removing them costs |
+| U5, the head of a queue after a million jobs | 2.9 s | 5 to 89 ms at any age, against 4 when new, if the head is read once in 10,000 jobs. Read once in 1,000, a second run had medians of 69 to 84 ms until it was stopped at 600,000. **Bounded, but not flat**: dead cells go only once reads have wasted as much as removing them costs |
 | U6, 30 MB deleted, dropped, or past a lowered age | kept | Under 11 KB when next looked at, after 46 s; for the lowered age, after 124 s |
 | V2, 30 MB that expire in idle shards | kept | Gone 2 to 3 minutes later |
 | U10, 100 recent cells among 400,000 rows | 11 to 43% of a full scan | 0.2% |

@@ -62,6 +62,11 @@ public final class DataService {
       return hosted == null ? NO_TABLE : hosted.table();
     }
 
+    boolean isOpening(long shardId) {
+      HostedShard hosted = shards.find(new HostedShardId(shardId));
+      return hosted == null || hosted.isOpening();
+    }
+
     String tableNameOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? "(unknown)" : hosted.schema().tableName();
@@ -173,7 +178,8 @@ public final class DataService {
     if (release == null) {
       return completedFuture(refuseAll(operations, RequestRefusals.BUSY, table));
     }
-    Runnable noteEnd = slowLog.begin(request, operations, desk::tableNameOf);
+    boolean isHeld = operations.count() > 0 && desk.isOpening(operations.item(0).shardId());
+    Runnable noteEnd = slowLog.begin(request, operations, desk::tableNameOf, isHeld);
     Runnable end =
         () -> {
           release.run();

@@ -10,6 +10,7 @@ import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -26,6 +27,7 @@ public final class SlowRequestLog {
   private static final int LINES_PER_PERIOD = 10;
 
   private static final int THRESHOLDS_PER_PERIOD = 40;
+  private static final int THRESHOLDS_OF_DELAY = 4;
 
   private final Environment environment;
   private final long thresholdNanos;
@@ -57,9 +59,14 @@ public final class SlowRequestLog {
 
   /**
    * For a call that this thread has just been handed. The result is to be run when it has ended.
+   *
+   * @param isHeld whether it waits for its shard to open, which is no news of its caller
    */
   Runnable begin(
-      Message request, RowOperations<?, ?> operations, LongFunction<String> tableOfShard) {
+      Message request,
+      RowOperations<?, ?> operations,
+      LongFunction<String> tableOfShard,
+      boolean isHeld) {
     long arrivedNanos = environment.nanos();
     Supplier<String> caller = Callers.identify();
     return () -> {
@@ -69,18 +76,20 @@ public final class SlowRequestLog {
         examined.add(cells);
         returned.add(operations.cellsReturned());
       }
-      if (nanos >= thresholdNanos && operations.count() > 0) {
+      if (nanos >= thresholdNanos && !isHeld && operations.count() > 0) {
         slow.increment();
         if (takeLine(cells)) {
           long shard = operations.item(0).shardId();
-          lines.accept(
-              "Slow request from %s: %d ms for %s, in table %s, shard %d"
-                  .formatted(
-                      caller.get(),
-                      TimeUnit.NANOSECONDS.toMillis(nanos),
-                      describe(request, operations),
-                      tableOfShard.apply(shard),
-                      shard));
+          writeLater(
+              new SlowCall(
+                  caller,
+                  nanos,
+                  Subject.of(request),
+                  operations.count(),
+                  cells,
+                  operations.cellsReturned(),
+                  tableOfShard.apply(shard),
+                  shard));
         }
       }
     };
@@ -105,25 +114,59 @@ public final class SlowRequestLog {
     return true;
   }
 
-  private static String describe(Message request, RowOperations<?, ?> operations) {
-    String cells =
-        " (%d cells examined, %d returned)"
-            .formatted(operations.cellsExamined(), operations.cellsReturned());
-    return switch (request) {
-      case ScanRequest scan ->
-          "a page of a scan of %s to %s%s"
-              .formatted(
-                  quoted(scan.getRange().getStart()), quoted(scan.getRange().getEnd()), cells);
-      case ReadRequest read ->
-          "a get of " + rows(read.getGets(0).getRow(), operations.count()) + cells;
-      case WriteRequest write when write.getChangesCount() > 0 ->
-          "a write to " + rows(write.getChanges(0).getRow(), operations.count());
-      default -> operations.count() + " changes";
-    };
+  /** Not on the network's thread, and not in the middle of the trouble that made it slow. */
+  private void writeLater(SlowCall call) {
+    environment.after(
+        Duration.ofNanos(THRESHOLDS_OF_DELAY * thresholdNanos),
+        () -> environment.start("slow-request", () -> lines.accept(call.line())));
   }
 
-  private static String rows(ByteString first, int count) {
-    return quoted(first) + (count > 1 ? " and %d more".formatted(count - 1) : "");
+  /**
+   * As much of a request as a line needs. The rest may be megabytes, which are no longer counted.
+   */
+  private record Subject(String kind, boolean reads, List<ByteString> keys) {
+    static Subject of(Message request) {
+      if (request instanceof ScanRequest scan) {
+        return new Subject(
+            "a page of a scan of",
+            true,
+            List.of(scan.getRange().getStart(), scan.getRange().getEnd()));
+      }
+      if (request instanceof ReadRequest read) {
+        return new Subject("a get of", true, List.of(read.getGets(0).getRow()));
+      }
+      return new Subject(
+          "a write to",
+          false,
+          request instanceof WriteRequest write && write.getChangesCount() > 0
+              ? List.of(write.getChanges(0).getRow())
+              : List.of());
+    }
+  }
+
+  private record SlowCall(
+      Supplier<String> caller,
+      long nanos,
+      Subject subject,
+      int items,
+      long examined,
+      long returned,
+      String table,
+      long shard) {
+    String line() {
+      return "Slow request from %s: %d ms for %s %s%s%s, in table %s, shard %d"
+          .formatted(
+              caller.get(),
+              TimeUnit.NANOSECONDS.toMillis(nanos),
+              subject.kind,
+              String.join(" to ", subject.keys.stream().map(SlowRequestLog::quoted).toList()),
+              items > 1 ? " and %d more".formatted(items - 1) : "",
+              subject.reads
+                  ? " (%d cells examined, %d returned)".formatted(examined, returned)
+                  : "",
+              table,
+              shard);
+    }
   }
 
   private static String quoted(ByteString key) {

@@ -1,6 +1,7 @@
 package io.refloat.server.rpc;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,12 +26,17 @@ class SlowRequestLogTest {
         1,
         simulation -> {
           var log = new SlowRequestLog(simulation.driver(), ofMillis(250), lines::add);
+          Runnable held =
+              log.begin(ScanRequest.getDefaultInstance(), new ReadPage(1), _ -> "t", true);
           Runnable quick = begin(log, "a", 5);
           Runnable slow = begin(log, "b'\nERROR", 9_000);
           simulation.driver().sleep(ofMillis(200));
           quick.run();
           simulation.driver().sleep(ofMillis(200));
           slow.run();
+          held.run();
+          assertThat(lines).isEmpty();
+          simulation.driver().sleep(ofSeconds(2));
         });
 
     assertThat(lines)
@@ -52,15 +58,16 @@ class SlowRequestLogTest {
           simulation.driver().sleep(ofMillis(300));
           victims.forEach(Runnable::run);
           culprit.run();
+          simulation.driver().sleep(ofSeconds(2));
         });
 
-    assertThat(lines).hasSize(11).last().asString().contains("culprit");
+    assertThat(lines).hasSize(11).anyMatch(line -> line.contains("culprit"));
   }
 
   private static Runnable begin(SlowRequestLog log, String start, long examined) {
     var scan = ScanRequest.newBuilder();
     scan.getRangeBuilder().setStart(ByteString.copyFromUtf8(start));
-    return log.begin(scan.build(), new ReadPage(examined), _ -> "t");
+    return log.begin(scan.build(), new ReadPage(examined), _ -> "t", false);
   }
 
   private record ReadPage(long cellsExamined) implements RowOperations<Boolean, Boolean> {
