@@ -126,6 +126,39 @@ class AdmissionTest {
   }
 
   @Test
+  void norDoesOneThatIsSpreadOverManyTables() {
+    SimulatedCluster.run(
+        1,
+        1,
+        1,
+        cluster -> {
+          int tables = 120;
+          var flood = new ArrayList<Long>();
+          var holds = new ArrayList<Long>();
+          for (int table = 0; table < tables; table++) {
+            cluster.complete(Ask.create("t" + table, ""));
+          }
+          Duration release = cluster.simulation.elapsed().plusSeconds(5);
+          for (int table = 0; table < tables; table++) {
+            int millis = (int) release.minus(cluster.simulation.elapsed()).toMillis();
+            holds.add(cluster.submit(Ask.hold("t" + table).setDeadlineMillis(millis)));
+            for (int i = 0; i < 4; i++) {
+              flood.add(cluster.submit(Ask.split("t" + table, key(i))));
+            }
+          }
+          cluster.awaitEnd(holds.getLast());
+
+          long other = cluster.submit(Ask.split("t", "bb"));
+          long ended = cluster.awaitEnd(other).getEndedMicros();
+          int before = 0;
+          for (long split : flood) {
+            before += cluster.awaitEnd(split).getEndedMicros() <= ended ? 1 : 0;
+          }
+          assertThat(before).isLessThan(tables * 3 / 4);
+        });
+  }
+
+  @Test
   void aRecoveryDoesNotQueueBehindOperations() {
     SimulatedCluster.run(
         1,

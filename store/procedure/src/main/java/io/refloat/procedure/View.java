@@ -46,6 +46,9 @@ public interface View<S> {
   /** How many procedures wait for their locks. */
   int queued();
 
+  /** How many of those want that resource, or a part of it. */
+  int queuedFor(Resource resource);
+
   /** How many procedures are stuck. Looks at every live one. */
   int stuck();
 }

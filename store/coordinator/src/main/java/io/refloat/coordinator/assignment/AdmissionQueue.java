@@ -9,8 +9,8 @@ import java.util.Set;
 
 /**
  * The operations that wait for one server, in fair queueing among tables. Each is put as many
- * rounds ahead as its table has shards waiting. So a quiet table passes a flood on others, and
- * every operation's round comes.
+ * rounds ahead as its table has work waiting. So a quiet table passes a flood on others, and every
+ * operation's round comes.
  */
 final class AdmissionQueue {
   private record Entry(long round, int backlog, long operation) {}
@@ -26,7 +26,8 @@ final class AdmissionQueue {
   /**
    * One that is here already keeps its place.
    *
-   * @param backlog the shards of its table that wait on any server, its own included
+   * @param backlog the shards of its table that wait on any server, its own included, and the
+   *     table's operations that wait for locks
    */
   void add(long operation, int backlog) {
     if (operations.add(operation)) {

@@ -148,7 +148,7 @@ public final class AssignmentDriver {
       Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
     detector.setClosing(
         shard.id(), shard.phase() == Phase.CLOSING ? shard.server() : IncarnationId.NONE);
-    if (admission.holdsBack(shard)) {
+    if (admission.holdsBack(shard, transaction)) {
       pending.withdraw(shard.id());
     } else {
       pending.follow(shard, term.nanos());

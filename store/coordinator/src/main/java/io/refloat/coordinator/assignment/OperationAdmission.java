@@ -7,12 +7,15 @@ import com.google.common.collect.Multiset;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.Environment;
+import io.refloat.procedure.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -107,7 +110,7 @@ final class OperationAdmission {
   }
 
   /** Takes note of a shard that has changed, and says whether its flush must wait. */
-  boolean holdsBack(ShardState shard) {
+  boolean holdsBack(ShardState shard, View<ClusterState> view) {
     ShardId id = shard.id();
     stopWaiting(id);
 
@@ -119,7 +122,7 @@ final class OperationAdmission {
       case TargetState.Flush(long operation) -> {
         if (shard.phase() == Phase.OPEN && !Long.valueOf(operation).equals(allowed.get(id))) {
           release(id);
-          enqueue(operation, shard);
+          enqueue(operation, shard, view);
           return true;
         }
       }
@@ -191,9 +194,10 @@ final class OperationAdmission {
     return shards.keySet();
   }
 
-  private void enqueue(long operation, ShardState shard) {
+  private void enqueue(long operation, ShardState shard, View<ClusterState> view) {
     backlogs.add(shard.table());
-    int backlog = backlogs.count(shard.table());
+    String table = view.state().table(shard.table()).name();
+    int backlog = backlogs.count(shard.table()) + view.queuedFor(TableState.resourceOf(table));
     waitsFor.put(shard.id(), new Wait(operation, shard.table(), backlog));
     waiting.computeIfAbsent(operation, _ -> new TreeMap<>()).put(shard.id(), shard.server());
     queueOf(shard.server()).add(operation, backlog);

@@ -3,6 +3,7 @@ package io.refloat.coordinator.operations;
 import com.google.common.hash.Hashing;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Resource;
 import java.util.Arrays;
@@ -30,7 +31,7 @@ public final class Locks {
   }
 
   public static Resource table(String name) {
-    return Resource.named("table " + name);
+    return TableState.resourceOf(name);
   }
 
   /** Not the lock of a server's recovery, which must never wait. */

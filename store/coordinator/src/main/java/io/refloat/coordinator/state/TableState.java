@@ -3,6 +3,7 @@ package io.refloat.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.procedure.Resource;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,6 +53,11 @@ public final class TableState {
     stage = head.stage();
     mapVersion = head.mapVersion();
     firstShards = head.firstShards();
+  }
+
+  /** What an operation on the table of that name locks. */
+  public static Resource resourceOf(String name) {
+    return Resource.named("table " + name);
   }
 
   public TableId id() {

@@ -4,6 +4,7 @@ import io.refloat.procedure.Lock;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Resource;
 import io.refloat.procedure.Token;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.locks.LockRequest;
@@ -132,6 +133,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   @Override
   public boolean areFree(List<Lock> locks) {
     return core.scheduler.areFree(new LockRequest(ledger.nextId(), false, locks));
+  }
+
+  @Override
+  public int queuedFor(Resource resource) {
+    return core.scheduler.waitingFor(resource);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Resource;
 import io.refloat.procedure.locks.LockRequest;
 import io.refloat.procedure.locks.LockTable;
 import io.refloat.procedure.state.Progress;
@@ -65,6 +66,10 @@ final class Scheduler<S, C, E> {
 
   boolean areFree(LockRequest request) {
     return commonLocks.wouldGrant(request);
+  }
+
+  int waitingFor(Resource resource) {
+    return commonLocks.waitersFor(resource);
   }
 
   void unlock(RunningProcedure<S, C, E> run) {

@@ -46,6 +46,11 @@ public final class LockTable {
     return firstInTheWayOf(request) == null;
   }
 
+  public int waitersFor(Resource resource) {
+    Queue queue = queues.get(resource);
+    return queue == null ? 0 : queue.waiters.size();
+  }
+
   /** Gives up a request, whether it was granted or is waiting. */
   public void release(LockRequest request) {
     for (Lock claim : request.claims) {
