@@ -69,7 +69,7 @@ There a lone machine has no log and makes no cold start, so these seeds and the 
 [An independent reader](promise-check-version-6.md#the-arguments-that-no-cure-exists) refuted that conclusion. A suspended client shows one gap, where a fast server shows a steady gain. And nobody need know whose clock is wrong: ageing cells at the slower rate loses nothing.
 
 - A server or coordinator is *alone* if no other machine has had a say in its time for half a second. It says so in every reply, also to the held call for shard maps, which even an idle client makes.
-- Such a client then calls `ClientClocks.Compare` without a pause. The node holds each call for a heartbeat of its own clock, and keeps up to four clients. A cluster that is not alone pays nothing.
+- Such a client then calls `ClientClocks.Compare` without a pause. The node holds each call for a heartbeat of its own clock, or up to 2 s among hundreds of clients, for those that show no gain. A cluster that is not alone pays nothing.
 - The client brings back the node's last reading with its own clock. That bounds their offset from both sides, so no delay looks like a gain (`ClockGain`). A gain of over 0.1 s at once counts only if it goes on within four comparisons.
 - A server takes the gain off its time of expiry and its marks at once. The coordinator then records a step that lowers every former line by the gain (`TimeSteps.afterGain`), so it reaches all servers and outlasts a restart. No stored form changed.
 
@@ -85,6 +85,7 @@ The price is lateness, as after any step. Cells live longer by the gain until th
 |---|---|
 | Compare the clocks that writes already carry | It misses readers and idle clients. And the first request after a silence cannot be judged, so it would have to be refused |
 | Compare only at the coordinator | A cluster of one machine serves without one |
+| Compare only four clients | Built first. An independent reader put four on the faulty host, and they kept a sound one out for ever |
 | Set the running time back | That is a cold start, four times a second |
 | Count a single gap too | Every suspension of a client would show expired cells for as long |
 

@@ -5,6 +5,8 @@ import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.clock.NodeReading;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,9 +25,10 @@ public record ClientClockService(AnchoredClock clock, Environment environment, T
     boolean isElsewhere =
         request.getMachine() == 0 || request.getMachine() != environment.machine();
     var reply = new CompletableFuture<NodeReading>();
-    if (isElsewhere
-        && clock.gain().compare(request.getClient(), request.getMonotonicMicros(), reading)) {
-      environment.after(timeouts.heartbeat(), () -> reply.complete(read()));
+    if (isElsewhere) {
+      long micros =
+          clock.gain().compare(request.getClient(), request.getMonotonicMicros(), reading);
+      environment.after(Duration.of(micros, ChronoUnit.MICROS), () -> reply.complete(read()));
     } else {
       environment.after(
           timeouts.clockSkew(), () -> reply.complete(NodeReading.getDefaultInstance()));

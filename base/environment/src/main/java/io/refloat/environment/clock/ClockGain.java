@@ -1,6 +1,7 @@
 package io.refloat.environment.clock;
 
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -14,8 +15,11 @@ import java.util.OptionalLong;
  * between the two, so no delay can pass for a gain.
  */
 public final class ClockGain {
-  /** One sound clock is enough. The others stand in when it leaves. */
-  private static final int MOST_CLIENTS = 4;
+  /** Any of them may be the only sound one. This only bounds the memory. */
+  private static final int MOST_CLIENTS = 100_000;
+
+  /** More clients are compared less often, until they show a gain. */
+  private static final int CLIENTS_PER_PERIOD = 64;
 
   /** A gain that does not go on within so many comparisons was a suspension of the client. */
   private static final int COMPARISONS_AFTER_A_GAP = 4;
@@ -28,7 +32,9 @@ public final class ClockGain {
   private volatile long unrecorded;
 
   // Guarded by this.
-  private final Map<Long, Client> clients = new HashMap<>();
+  /** The one that was heard longest ago comes first. */
+  private final Map<Long, Client> clients = new LinkedHashMap<>();
+
   private LocalClock.State looked;
 
   /** The running time, less its corrections and cold starts. Readings are of this. */
@@ -57,21 +63,21 @@ public final class ClockGain {
   /**
    * Takes in a client's monotonic clock, which was read after it had been given {@code reading}.
    *
-   * @return false if enough other clients are being compared with
+   * @return after how many microseconds that client is to get its next reading
    */
-  public synchronized boolean compare(long id, long clientMicros, OptionalLong reading) {
+  public synchronized long compare(long id, long clientMicros, OptionalLong reading) {
     look();
-    Client client = clients.get(id);
-    if (client == null) {
-      if (clients.size() >= MOST_CLIENTS
-          && !clients.values().removeIf(it -> elapsed - it.heardAt > limits.skew())) {
-        return false;
+    Client known = clients.remove(id);
+    Client client = known == null ? new Client(clientMicros) : known;
+    for (Iterator<Client> oldest = clients.values().iterator(); oldest.hasNext(); oldest.remove()) {
+      if (elapsed - oldest.next().heardAt <= limits.settling() && clients.size() < MOST_CLIENTS) {
+        break;
       }
-      client = new Client(clientMicros);
-      clients.put(id, client);
     }
+    clients.put(id, client);
     client.compare(clientMicros, Math.min(reading.orElse(0), elapsed));
-    return true;
+    long periods = client.comparisonsLeft > 0 ? 1 : 1 + clients.size() / CLIENTS_PER_PERIOD;
+    return Math.min(periods * limits.period(), limits.skew());
   }
 
   /** Call it every period, and whenever the steps have changed. */

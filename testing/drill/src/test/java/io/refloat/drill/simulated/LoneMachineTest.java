@@ -13,6 +13,8 @@ import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +81,28 @@ class LoneMachineTest {
           cluster.sleep(ofSeconds(4));
 
           assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  /** Other virtual machines of the faulty host have the same rate, and were there first. */
+  @Test
+  void oneSoundClientIsEnoughBesideFourThatAreAsFast() {
+    run(
+        cluster -> {
+          cluster.machines.client.close();
+          cluster.sleep(ofSeconds(5));
+          List<SimulatedNode> fast =
+              IntStream.range(0, 4).mapToObj(i -> cluster.simulation.node("guest-" + i)).toList();
+          fast.forEach(it -> cluster.machines.clientOn(it).table("t").get("r"));
+          cluster.sleep(ofSeconds(10));
+          var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
+          table.write(RowChange.of("s").put("f", "q", "v"));
+
+          runAt(cluster, 2);
+          fast.forEach(it -> it.runAt(2));
+          cluster.sleep(AGE.minusSeconds(10));
+
+          assertThat(table.get("s")).as("for the sound client").isPresent();
         });
   }
 
