@@ -25,6 +25,14 @@ public interface LogWriter extends AutoCloseable {
   CompletableFuture<Long> append(byte[] entry);
 
   /**
+   * The same for an entry that its reader will expand to {@code fullBytes}. Storage that keeps its
+   * spans small enough for a reader's memory goes by those.
+   */
+  default CompletableFuture<Long> append(byte[] entry, int fullBytes) {
+    return append(entry);
+  }
+
+  /**
    * Tries to prove what a successful append does, that no fence had finished when this was called,
    * without storing anything. False proves nothing, and is all that some storage can say: the
    * caller must then append. Never blocks, and completes on a thread that must not be blocked.

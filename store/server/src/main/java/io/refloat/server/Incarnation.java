@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.StragglerRule;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.server.checkpoint.Checkpointer;
@@ -69,7 +70,14 @@ final class Incarnation {
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
     Executor afterTurn = process.network().afterTurn(process.environment());
     var beat = new GroupCommitTimer(settings.gather(), process.environment());
-    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), afterTurn, lifetime);
+    log =
+        new WriteAheadLog(
+            writer,
+            () -> process.network().version().allows(ClusterVersion.V7),
+            beat,
+            settings.timeouts().late(),
+            afterTurn,
+            lifetime);
     var host =
         new HostingContext(
             lifetime,

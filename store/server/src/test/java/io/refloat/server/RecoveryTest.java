@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
@@ -9,6 +10,8 @@ import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.shard.file.LogEntryCodec;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults.Call;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +45,29 @@ class RecoveryTest {
           assertThat(heir.inspect().getEditsReplayed()).isEqualTo(900);
           assertThat(heir.inspect().getUnflushedEdits()).isEqualTo(900);
           assertThat(heir.inspect().getLogBytesSplit()).isPositive();
+        });
+  }
+
+  @Test
+  void aLogOfSmallSimilarEditsTakesUnderHalfTheirBytes() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          server.node().network().version().learn(ClusterVersion.V7);
+          server
+              .writeAll(
+                  rows(500).stream().map(it -> bed.changes.put(shard, it, "v".repeat(20))).toList())
+              .join();
+          long edits = server.inspect().getUnflushedBytes();
+          StoragePath log = server.log();
+          server.node().kill();
+
+          bed.recover(server.incarnation(), heir);
+
+          assertThat(heir.rowsOf(shard)).isEqualTo(rows(500));
+          assertThat(bed.storage.fenceLog(log).spans().stream().mapToLong(it -> it.bytes()).sum())
+              .isBetween(edits / LogEntryCodec.GREATEST_RATIO, edits / 2);
         });
   }
 

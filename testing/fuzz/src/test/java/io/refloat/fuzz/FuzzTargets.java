@@ -22,6 +22,7 @@ import io.refloat.server.rpc.DataRequestFuzz;
 import io.refloat.shard.dedup.DedupTableFuzz;
 import io.refloat.shard.edit.EditFuzz;
 import io.refloat.shard.file.BlockFuzz;
+import io.refloat.shard.file.LogEntryFuzz;
 import io.refloat.shard.file.SortedFileFuzz;
 import java.lang.management.ManagementFactory;
 import java.util.Locale;
@@ -35,6 +36,7 @@ enum FuzzTargets {
   REGEX(RegexFuzz::new),
   ADMIN_REQUEST(AdminRequestFuzz::new),
   EDIT(EditFuzz::new),
+  LOG_ENTRY(LogEntryFuzz::new),
   BLOCK(BlockFuzz::byRows),
   COLUMN_BLOCK(BlockFuzz::byColumns),
   SORTED_FILE(SortedFileFuzz::asFile),

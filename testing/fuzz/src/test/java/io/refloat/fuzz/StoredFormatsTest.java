@@ -12,6 +12,7 @@ class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
     "EDIT,               7, c7de1486",
+    "LOG_ENTRY,          7, 8f0377ed",
     "BLOCK,              7, ca66ba06",
     "COLUMN_BLOCK,       7, c99480a8",
     "SORTED_FILE,        7, 066fd1d9",

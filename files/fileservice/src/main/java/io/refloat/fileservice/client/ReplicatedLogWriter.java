@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ final class ReplicatedLogWriter implements LogWriter {
    */
   private volatile @Nullable OpenSegment inUse;
 
+  /** By compression, since the current segment began. */
+  private final AtomicLong bytesSaved = new AtomicLong();
+
   private volatile List<NodeClock> clocks = List.of();
 
   // The step's own.
@@ -105,6 +109,12 @@ final class ReplicatedLogWriter implements LogWriter {
     CompletableFuture<Long> number = queue.add(entry, !steps.isRunningHere());
     steps.schedule();
     return number;
+  }
+
+  @Override
+  public CompletableFuture<Long> append(byte[] entry, int fullBytes) {
+    bytesSaved.addAndGet(fullBytes - entry.length);
+    return append(entry);
   }
 
   @Override
@@ -286,7 +296,8 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   private boolean wantsSuccessor(CopyStreams streams) {
-    return streams.sent().length() >= SEGMENT_BYTES || spares.hasBetterThan(streams.segment());
+    return streams.sent().length() + bytesSaved.get() >= SEGMENT_BYTES
+        || spares.hasBetterThan(streams.segment());
   }
 
   private void blame(List<FileNodeInfo> atFault) {
@@ -317,6 +328,7 @@ final class ReplicatedLogWriter implements LogWriter {
             .map(it -> new NodeClock(it.node().rack(), () -> tokens.ask(spare, it)))
             .toList();
     inUse = spare;
+    bytesSaved.set(0);
     current = new CopyStreams(nodes, spare, steps::schedule);
     allocator.wake();
   }

@@ -2,6 +2,7 @@ package io.refloat.server.recovery;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.InlineSpans;
 import io.refloat.storage.LogReader;
@@ -35,7 +36,7 @@ final class WalSpanReader {
     this.environment = environment;
   }
 
-  /** Gives each entry to {@code consumer} once, in order. */
+  /** Gives the edits of each entry to {@code consumer} once, in order. */
   void forEach(Consumer<byte[]> consumer) throws InterruptedException {
     if (next == span.end()) {
       return;
@@ -49,7 +50,7 @@ final class WalSpanReader {
       while (next < span.end()) {
         List<byte[]> entries = nextEntries(reader);
         int wanted = (int) Math.min(entries.size(), span.end() - next);
-        entries.subList(0, wanted).forEach(consumer);
+        entries.subList(0, wanted).forEach(entry -> consumer.accept(LogEntryCodec.editsOf(entry)));
         next += wanted;
       }
     }

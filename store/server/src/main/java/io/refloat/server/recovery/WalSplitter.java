@@ -8,6 +8,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
@@ -76,9 +77,11 @@ public final class WalSplitter {
       return hasRoom ? bytesWhileRead() : 0;
     }
 
-    /** The entries as storage returns them, and their copies, which are grouped. */
+    /**
+     * The entries as storage returns them and their grouped copies, or compressed ones expanded.
+     */
     long bytesWhileRead() {
-      return 2 * key.stretch().bytes();
+      return LogEntryCodec.GREATEST_RATIO * key.stretch().bytes();
     }
   }
 

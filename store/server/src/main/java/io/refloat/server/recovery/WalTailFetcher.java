@@ -6,6 +6,7 @@ import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.manifest.CheckpointReader;
 import io.refloat.server.manifest.ManifestLocation;
 import io.refloat.shard.file.HotBlocks;
+import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;
 import io.refloat.storage.FileRemains;
@@ -68,8 +69,8 @@ final class WalTailFetcher {
     manifest = log.manifest().map(at -> readerOf(at, log, heir));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
-    // Twice, since the sizes of stretches are only estimates.
-    allowance = heir.memory().hold(2 * log.tailBytes());
+    // The sizes of stretches are only estimates, and of entries that may be compressed.
+    allowance = heir.memory().hold((LogEntryCodec.GREATEST_RATIO + 1) * log.tailBytes());
     long readAhead = allowance / READ_AHEAD_SHARES;
     var readers = new HashMap<Long, Integer>();
     bequests.forEach(it -> readers.merge(it.epoch().value(), 1, Integer::sum));

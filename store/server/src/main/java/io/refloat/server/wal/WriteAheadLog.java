@@ -6,6 +6,7 @@ import io.refloat.environment.SerialTask;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.Edit;
+import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.NodeClock;
 import io.refloat.storage.StorageException;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * requests. It runs on the network thread that has brought the news. The first append that fails
  * ends the incarnation.
  *
- * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
- * queues here are bounded by the requests in flight, each of which waits for its edits.
+ * <p>An entry is edits back to back, perhaps {@linkplain LogEntryCodec compressed}, though
+ * positions count their full size: each carries its length, checksum, epoch and counter. The queues
+ * here are bounded by the requests in flight, each of which waits for its edits.
  */
 public final class WriteAheadLog {
   /** The edit that fills an entry may run past this, but never past what storage allows. */
@@ -48,6 +51,8 @@ public final class WriteAheadLog {
   private static final int SLOW_APPENDS_PER_PROBE = 16;
 
   private final LogWriter writer;
+  private final BooleanSupplier mayCompress;
+  private final LogEntryCodec codec = new LogEntryCodec();
   private final GroupCommitTimer beat;
   private final Duration probeEvery;
   private final Lifetime lifetime;
@@ -76,11 +81,13 @@ public final class WriteAheadLog {
   /** An idle server appends {@code probeEvery} too, or nobody would learn that it cannot. */
   public WriteAheadLog(
       LogWriter writer,
+      BooleanSupplier mayCompress,
       GroupCommitTimer beat,
       Duration probeEvery,
       Executor afterTurn,
       Lifetime lifetime) {
     this.writer = writer;
+    this.mayCompress = mayCompress;
     this.beat = beat;
     this.probeEvery = probeEvery;
     this.lifetime = lifetime;
@@ -277,7 +284,7 @@ public final class WriteAheadLog {
     inFlight.add(append);
     bytesInFlight += size;
     writer
-        .append(bytes.array())
+        .append(mayCompress.getAsBoolean() ? codec.compress(bytes.array()) : bytes.array(), size)
         .whenComplete(
             (_, failure) -> {
               append.failure().complete(Optional.ofNullable(failure));
