@@ -11,6 +11,9 @@ import java.time.Duration;
  * <p>Without a {@link WriterLoadEstimate} there is no beat, and an append is always due.
  */
 public final class GroupCommitTimer {
+  /** Clients that follow the beat have sent their writes by so long before it. */
+  private static final long LONGEST_LEAD_NANOS = Duration.ofMillis(3).toNanos();
+
   private final Environment environment;
   private final Duration longestGap;
   private final WriterLoadEstimate crowd;
@@ -35,6 +38,16 @@ public final class GroupCommitTimer {
   /** Zero once an append is due. */
   public Duration untilNext() {
     return Duration.ofNanos(Math.max(nextNanos - environment.nanos(), 0));
+  }
+
+  /** Runs what writes need before an append, as late as still lets them share the next one. */
+  void runInTimeForNext(Runnable work) {
+    long wait = nextNanos - environment.nanos() - Math.min(gapNanos() / 3, LONGEST_LEAD_NANOS);
+    if (wait > 0) {
+      environment.after(Duration.ofNanos(wait), work);
+    } else {
+      work.run();
+    }
   }
 
   /** An append that could not wait leaves the beat where clients have been told that it is. */

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 final class SharedRounds {
   private final Supplier<CompletableFuture<Boolean>> question;
   private final Executor afterTurn;
+  private final Executor pace;
 
   // Guarded by this.
   private boolean underWay;
@@ -20,8 +21,14 @@ final class SharedRounds {
 
   /** The question must neither block nor fail. */
   SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn) {
+    this(question, afterTurn, Runnable::run);
+  }
+
+  /** The same, with a {@code pace} that may put each round off, so that more callers share it. */
+  SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn, Executor pace) {
     this.question = question;
     this.afterTurn = afterTurn;
+    this.pace = pace;
   }
 
   /** Never blocks. */
@@ -39,13 +46,19 @@ final class SharedRounds {
   }
 
   private void beginNext() {
-    List<CompletableFuture<Boolean>> round;
     synchronized (this) {
-      round = waiting;
-      underWay = !round.isEmpty();
+      underWay = !waiting.isEmpty();
       if (!underWay) {
         return;
       }
+    }
+    pace.execute(this::begin);
+  }
+
+  private void begin() {
+    List<CompletableFuture<Boolean>> round;
+    synchronized (this) {
+      round = waiting;
       waiting = new ArrayList<>();
     }
     question

@@ -46,7 +46,7 @@ public final class StorageClockCheck {
     this.agrees = agrees;
     this.timeouts = timeouts;
     this.environment = environment;
-    this.rounds = new SharedRounds(this::ask, afterTurn);
+    this.rounds = new SharedRounds(this::ask, afterTurn, log.beat()::runInTimeForNext);
   }
 
   /**
