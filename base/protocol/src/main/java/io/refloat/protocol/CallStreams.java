@@ -27,9 +27,9 @@ final class CallStreams {
           "refloat.files.Catalog/Heartbeat",
           "refloat.files.Copies/Follow");
 
-  /** Tiny calls for which clients' requests wait. */
-  private static final Set<String> CHECKS =
-      Set.of("refloat.files.Copies/Confirm", "refloat.control.Hosting/Witness");
+  /** Small calls for which clients' requests wait. */
+  private static final Set<String> AWAITED =
+      Set.of("refloat.files.Copies/Confirm", "refloat.files.Copies/AppendOne", "refloat.control.Hosting/Witness");
 
   private static final String READS_OF_BLOCKS = "refloat.files.Copies/ReadMany";
 
@@ -54,9 +54,9 @@ final class CallStreams {
         || hasNoStreamInVersion5(method);
   }
 
-  /** Whether it may use {@link LoopConnections}. An append must not wait behind clients. */
+  /** Whether it may use {@link LoopConnections}. An append that waits behind clients there is repeated on its own stream. */
   static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
-    return CHECKS.contains(method.getFullMethodName());
+    return AWAITED.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.ClusterVersion;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 final class CopyStreams implements CopyStream.Observer {
   private final Environment environment;
+  private final NodeDirectory nodes;
   private final PeerHealth health;
   private final OpenSegment segment;
   private final Runnable news;
@@ -52,6 +54,7 @@ final class CopyStreams implements CopyStream.Observer {
 
   CopyStreams(NodeDirectory nodes, OpenSegment segment, Runnable news) {
     this.environment = nodes.environment();
+    this.nodes = nodes;
     this.health = nodes.health();
     this.segment = segment;
     this.news = news;
@@ -83,15 +86,27 @@ final class CopyStreams implements CopyStream.Observer {
   }
 
   void send(Frames frames, boolean sync) {
+    long offset = sent.length();
+    long now = environment.nanos();
+    // Calls share a stream that lasts for about a second, so they gain only if they come often.
+    boolean asCalls =
+        sync
+            && now - progressAtNanos < nodes.timeouts().lag().toNanos()
+            && nodes.allows(ClusterVersion.V7);
     sent = sent.plus(frames.range());
     if (inFlight.isEmpty()) {
-      progressAtNanos = environment.nanos();
+      progressAtNanos = now;
     }
-    inFlight.add(new Batch(sent, sync, environment.nanos()));
-    broadcast(
-        AppendRequest.newBuilder()
-            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
-            .setSync(sync));
+    inFlight.add(new Batch(sent, sync, now));
+    AppendRequest batch =
+        announcing().setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes())).setSync(sync).build();
+    for (CopyStream stream : streams) {
+      if (asCalls && !frames.range().isEmpty()) {
+        stream.sendQuickly(batch, offset);
+      } else {
+        stream.send(batch);
+      }
+    }
   }
 
   boolean hasNewsForFollowers() {
@@ -100,10 +115,11 @@ final class CopyStreams implements CopyStream.Observer {
 
   /** Tells the copies what is stored on all of them, which every batch does in passing. */
   void announce() {
-    broadcast(AppendRequest.newBuilder());
+    AppendRequest empty = announcing().build();
+    streams.forEach(stream -> stream.send(empty));
   }
 
-  /** Takes in the copies' replies. */
+  /** Takes in the copies' replies, and repeats the calls that have had none. */
   void advance() {
     long now = environment.nanos();
     for (Batch batch : inFlight) {
@@ -120,6 +136,10 @@ final class CopyStreams implements CopyStream.Observer {
         && !streams.isEmpty()
         && copiesWith(inFlight.getFirst()) == streams.size()) {
       stored = inFlight.removeFirst().through;
+    }
+    if (!inFlight.isEmpty()) {
+      boolean isLate = now - inFlight.getFirst().sentAtNanos > nodes.timeouts().lag().toNanos() / 2;
+      streams.forEach(stream -> stream.repeatCall(isLate));
     }
   }
 
@@ -206,7 +226,7 @@ final class CopyStreams implements CopyStream.Observer {
   }
 
   @Override
-  public void closed() {
+  public void faulted() {
     news.run();
   }
 
@@ -238,9 +258,8 @@ final class CopyStreams implements CopyStream.Observer {
     return copies;
   }
 
-  private void broadcast(AppendRequest.Builder request) {
-    AppendRequest built = request.setAcknowledged(stored.toProto()).build();
+  private AppendRequest.Builder announcing() {
     announced = stored;
-    streams.forEach(stream -> stream.send(built));
+    return AppendRequest.newBuilder().setAcknowledged(stored.toProto());
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -35,12 +37,16 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   // Guarded by this.
   private List<AppendRequest> queued = new ArrayList<>();
+
+  /** Waits for the first of those, if that came as a call. */
+  private @Nullable CompletableFuture<AppendReply> caller;
+
   private long queuedBytes;
   private boolean inputEnded;
   private boolean diskThreadBusy;
 
   // Used by one disk thread at a time.
-  private @Nullable Target target;
+  private volatile @Nullable Target target;
   private FrameRange written = FrameRange.EMPTY;
   private long syncedLength;
   private boolean ended;
@@ -51,6 +57,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       CopyStore store,
       CopyFolder folder,
       Executor diskThreads,
+      Map<SegmentId, AppendStream> open,
       Runnable onStreamEnded) {}
 
   private record Target(SegmentId segment, LiveCopy copy, CopyFile file, Preallocation padding) {}
@@ -74,6 +81,35 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       call.request(1);
     }
     wakeDiskThread();
+  }
+
+  /** Takes one message that came as a call. Its writer repeats it on the stream if this fails. */
+  static CompletableFuture<AppendReply> appendOne(Host host, AppendRequest request) {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    if (!request.hasOffset() || !request.getSync()) {
+      throw new IllegalArgumentException("such an append needs an offset and a sync");
+    }
+    AppendStream stream = host.open().get(segment);
+    Target to = stream == null ? null : stream.target;
+    if (stream == null || to == null || to.copy.token() != request.getToken()) {
+      throw FileNodeErrors.tokenGone(segment);
+    }
+    return stream.queueCall(request);
+  }
+
+  private CompletableFuture<AppendReply> queueCall(AppendRequest request) {
+    var reply = new CompletableFuture<AppendReply>();
+    synchronized (this) {
+      // It must not fill the queue, since only a message of the stream can stop that from reading.
+      if (inputEnded || !queued.isEmpty() || request.getFrames().size() >= MAX_QUEUED_BYTES) {
+        throw FileNodeErrors.unavailable("the stream is busy or over");
+      }
+      queued.add(request);
+      queuedBytes += request.getFrames().size();
+      caller = reply;
+    }
+    wakeDiskThread();
+    return reply;
   }
 
   @Override
@@ -114,19 +150,23 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   /** Serves one group, then goes to the back of the line so that no stream holds a thread. */
   private void serveQueued() {
     List<AppendRequest> group;
+    CompletableFuture<AppendReply> called;
     boolean wasFull;
     boolean last;
     synchronized (this) {
       wasFull = !hasRoom();
       last = inputEnded;
       group = queued;
+      called = caller;
+      caller = null;
       queued = new ArrayList<>();
       queuedBytes = 0;
     }
     if (wasFull) {
       call.request(1);
     }
-    serve(group, last);
+    serve(group, called, last);
+    refuse(called);
     synchronized (this) {
       if (ended || (queued.isEmpty() && !inputEnded)) {
         diskThreadBusy = ended;
@@ -136,10 +176,10 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     takeTurn();
   }
 
-  private void serve(List<AppendRequest> group, boolean last) {
+  private void serve(List<AppendRequest> group, @Nullable CompletableFuture<AppendReply> called, boolean last) {
     try {
-      if (!group.isEmpty()) {
-        store(target == null ? open(group.getFirst()) : target, group);
+      if (!group.isEmpty() && store(target == null ? open(group.getFirst()) : target, group)) {
+        answer(called, called == null || group.size() > 1);
       }
       if (last && target != null && target.copy.isRevoked()) {
         end(FileNodeErrors.tokenGone(target.segment).getStatus());
@@ -166,10 +206,12 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     }
     CopyFile file = host.folder().open(segment);
     target = new Target(segment, copy, file, new Preallocation(file));
+    host.open().put(segment, this);
     return target;
   }
 
-  private void store(Target to, List<AppendRequest> group) throws IOException {
+  /** Says whether there is anything to answer. */
+  private boolean store(Target to, List<AppendRequest> group) throws IOException {
     if (to.copy.isRevoked()) {
       throw FileNodeErrors.tokenGone(to.segment);
     }
@@ -180,19 +222,42 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       if (to.copy.recordAcknowledged(acknowledged) && to.copy.forLog()) {
         host.store().unrecorded().put(to.segment, acknowledged.length());
       }
-      write(to, request);
+      if (!isRepeat(request)) {
+        write(to, request);
+      }
       sync |= request.getSync();
     }
-    if (sync) {
+    if (sync && (syncedLength == 0 || written.length() > syncedLength)) {
       sync(to);
     }
-    if (sync || written.length() > before) {
-      call.sendMessage(
-          AppendReply.newBuilder()
-              .setWritten(written.length())
-              .setSynced(syncedLength)
-              .setFull(host.folder().disk().isFull())
-              .build());
+    return sync || written.length() > before;
+  }
+
+  private boolean isRepeat(AppendRequest request) {
+    return request.hasOffset()
+        && request.getOffset() >= 0
+        && request.getOffset() <= written.length() - request.getFrames().size();
+  }
+
+  private void answer(@Nullable CompletableFuture<AppendReply> called, boolean onTheStream) {
+    AppendReply reply =
+        AppendReply.newBuilder()
+            .setWritten(written.length())
+            .setSynced(syncedLength)
+            .setFull(host.folder().disk().isFull())
+            .build();
+    if (called != null) {
+      called.complete(reply);
+    }
+    if (onTheStream) {
+      call.sendMessage(reply);
+    }
+  }
+
+  /** Unless it has been answered. */
+  private static void refuse(@Nullable CompletableFuture<AppendReply> called) {
+    if (called != null && !called.isDone()) {
+      called.completeExceptionally(FileNodeErrors.unavailable("the stream is over"));
     }
   }
 
@@ -228,6 +293,12 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private void end(Status status) {
     ended = true;
+    CompletableFuture<AppendReply> waiting;
+    synchronized (this) {
+      inputEnded = true;
+      waiting = caller;
+    }
+    refuse(waiting);
     if (target != null) {
       release(target);
     }
@@ -236,6 +307,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   }
 
   private void release(Target from) {
+    host.open().remove(from.segment, this);
     from.copy.revoke();
     if (!from.copy.forLog()) {
       host.store().forget(from.segment);

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -64,13 +65,13 @@ final class CopiesService implements AutoCloseable {
   private final ProcessClocks clocks;
   private final String name;
   private final CopyStore store;
-  private final CopyFolder folder;
   private final Fetcher fetcher;
   private final DiskProbe probe;
   private final DamageSearches searches;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
   private final DiskThreads writes;
+  private final AppendStream.Host appends;
 
   private final DiskThreads urgentFetches;
   private final DiskThreads repairs;
@@ -88,12 +89,12 @@ final class CopiesService implements AutoCloseable {
     this.clocks = new ProcessClocks(environment);
     this.name = name;
     this.store = store;
-    this.folder = folder;
     this.fetcher = fetcher;
     this.probe = probe;
     this.searches = new DamageSearches(environment, store, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
+    this.appends = new AppendStream.Host(name, store, folder, writes, new ConcurrentHashMap<>(), streamPermits::release);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
     this.chores = new DiskThreads(environment, "chore", 2);
@@ -106,6 +107,7 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getCreateMethod(),
         CreateRequest::getNode,
         request -> writes.answer(() -> create(request)));
+    add(routes, CopiesGrpc.getAppendOneMethod(), AppendRequest::getNode, request -> AppendStream.appendOne(appends, request));
     add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
     add(routes, CopiesGrpc.getRevokeManyMethod(), RevokeManyRequest::getNode, this::revokeMany);
@@ -170,8 +172,7 @@ final class CopiesService implements AutoCloseable {
       call.close(Status.UNAVAILABLE.withDescription("too many streams"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return new AppendStream(
-        call, new AppendStream.Host(name, store, folder, writes, streamPermits::release));
+    return new AppendStream(call, appends);
   }
 
   private CompletableFuture<ConfirmReply> confirm(ConfirmRequest request) {
