@@ -44,6 +44,9 @@ public final class WriteAheadLog {
 
   private static final int APPENDS_IN_FLIGHT = 2;
 
+  /** Appends that take longer are mostly on their way, and so gain by overlapping. */
+  private static final long QUICK_APPEND_NANOS = Duration.ofMillis(2).toNanos();
+
   /** The weight of the past in {@link #usualNanos}. */
   private static final int SMOOTHING = 8;
 
@@ -221,7 +224,7 @@ public final class WriteAheadLog {
   private void step() {
     try {
       applyWhatIsDurable();
-      while (!lifetime.isOver() && hasRoom() && isDue()) {
+      while (!lifetime.isOver() && hasRoom() && !isWorthWaiting() && isDue()) {
         sendNext();
       }
     } catch (StorageException e) {
@@ -237,6 +240,19 @@ public final class WriteAheadLog {
 
   private boolean hasRoom() {
     return inFlight.size() < APPENDS_IN_FLIGHT && bytesInFlight < LogWriter.UNBLOCKED_BYTES;
+  }
+
+  /**
+   * A file node syncs a copy for one append at a time. A few edits that followed at once would only
+   * wait there, and cost three syncs that the edits after them could not share.
+   */
+  private boolean isWorthWaiting() {
+    Append oldest = inFlight.peek();
+    return oldest != null
+        && !hurried
+        && !next.awaited
+        && environment.nanos() - oldest.sentNanos() < QUICK_APPEND_NANOS
+        && usualNanos < QUICK_APPEND_NANOS;
   }
 
   /** If only the beat is lacking, sets an alarm for it. */
