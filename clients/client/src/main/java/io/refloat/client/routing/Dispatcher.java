@@ -1,5 +1,7 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.LingerPolicy;
+import java.util.Comparator;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
@@ -65,7 +67,17 @@ final class Dispatcher {
   void send(ServerBatcher.Call call, RequestKind.Batch batch) {
     call.attempts().forEach(attempt -> attempt.request.inFlight++);
     turns.afterwards(
-        () -> listen(new SentCall(call), () -> call.kind().send(network, batch, clocks)));
+        () -> {
+          groupByShard(call);
+          listen(new SentCall(call), () -> call.kind().send(network, batch, clocks));
+        });
+  }
+
+  /** A server's threads then take turns at each shard for many changes, and not for each. */
+  private static void groupByShard(ServerBatcher.Call call) {
+    if (call.kind() == RequestKind.WRITE && LingerPolicy.isWorthwhile(call.attempts().size(), 0)) {
+      call.attempts().sort(Comparator.comparingLong(attempt -> attempt.shardId));
+    }
   }
 
   /**
