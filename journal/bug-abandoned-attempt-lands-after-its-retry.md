@@ -113,6 +113,8 @@ We had hoped to delete the clock and the cookie. The clock stays because it tell
 
 At first those others were taken, with a fresh timeout. [An independent check](promise-check-version-6.md) showed that a write from a right clock then landed after its deadline behind a proxy that adds no header, where it had been refused before.
 The price of refusing it again falls on a client whose retries are off, and whose clock is behind by more than its timeout but less than its connection's age at its first write. It gets errors, as it did before the ping.
+`HeldUpAttemptTest` has the two side by side, with the same bytes at the same times, and the second is expected to fail. We looked at learning the clock from reads, or from lateness that lasts.
+Neither is safe: a steady backlog before a proxy makes every call late by the same amount, and that is just when callers give up and try again. An error loses nothing, so the refusal stays.
 
 ## What is left
 

@@ -29,7 +29,10 @@ final class CallStreams {
 
   /** Small calls for which clients' requests wait. */
   private static final Set<String> AWAITED =
-      Set.of("refloat.files.Copies/Confirm", "refloat.files.Copies/AppendOne", "refloat.control.Hosting/Witness");
+      Set.of(
+          "refloat.files.Copies/Confirm",
+          "refloat.files.Copies/AppendOne",
+          "refloat.control.Hosting/Witness");
 
   private static final String READS_OF_BLOCKS = "refloat.files.Copies/ReadMany";
 
@@ -54,7 +57,10 @@ final class CallStreams {
         || hasNoStreamInVersion5(method);
   }
 
-  /** Whether it may use {@link LoopConnections}. An append that waits behind clients there is repeated on its own stream. */
+  /**
+   * Whether it may use {@link LoopConnections}. An append that waits behind clients there is
+   * repeated on its own stream.
+   */
   static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
     return AWAITED.contains(method.getFullMethodName());
   }

@@ -81,6 +81,23 @@ class HeldUpAttemptTest {
         });
   }
 
+  /** The gateway gets the same bytes at the same times as in the test above. */
+  @Test
+  @KnownBug(id = "K18", failsWith = "[\"prompt\"]")
+  void aPromptAttemptFromAClockThatIsBehindByItsTimeoutIsAppliedWithoutARetry() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.secondsAhead = -20;
+
+          simulation.driver().sleep(ofSeconds(20));
+          caller.deliver("prompt", caller.beginAttempt());
+
+          assertThat(caller.store.applied).containsExactly("prompt");
+        });
+  }
+
   private static void assertTheFirstAttemptIsRefusedAtItsDeadline(
       long secondsAhead, boolean proxy) {
     Simulation.run(

@@ -1,16 +1,16 @@
 package io.refloat.client.routing;
 
-import io.refloat.protocol.LingerPolicy;
-import java.util.Comparator;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.Progress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.client;
 
-import java.util.concurrent.CompletableFuture;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -10,6 +9,7 @@ import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The writer's end of the stream to one copy. One thread sends; a network thread listens. */
@@ -51,10 +51,12 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
     this.call = nodes.network().stream(node.address(), CopiesGrpc.getAppendMethod());
     call.start(this, new Metadata());
     call.request(1);
-    header = AppendRequest.newBuilder()
+    header =
+        AppendRequest.newBuilder()
             .setNode(node.name())
             .setSegment(segment.toProto())
-            .setToken(grant.token()).build();
+            .setToken(grant.token())
+            .build();
     call.sendMessage(header);
   }
 
@@ -69,7 +71,8 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
 
   /**
    * The same for a batch that is to be synced at {@code offset}. If it is small, and the copy has
-   * all before it, it goes as a call. That costs both ends far less, and wakes no other thread here.
+   * all before it, it goes as a call. That costs both ends far less, and wakes no other thread
+   * here.
    */
   void sendQuickly(AppendRequest request, long offset) {
     if (offset == 0 || !has(offset, true) || request.getFrames().size() > MOST_BYTES_IN_A_CALL) {
@@ -78,7 +81,9 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
     }
     AppendRequest batch = request.toBuilder().mergeFrom(header).setOffset(offset).build();
     CompletableFuture<AppendReply> reply =
-        nodes.network().call(node.address(), CopiesGrpc.getAppendOneMethod(), batch, nodes.timeouts().call());
+        nodes
+            .network()
+            .call(node.address(), CopiesGrpc.getAppendOneMethod(), batch, nodes.timeouts().call());
     called = new Called(batch, reply);
     reply.whenComplete(
         (answer, failure) -> {
@@ -90,7 +95,9 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
         });
   }
 
-  /** Only the stream keeps order and tells of a fault, so a call that is in doubt goes there too. */
+  /**
+   * Only the stream keeps order and tells of a fault, so a call that is in doubt goes there too.
+   */
   void repeatCall(boolean evenIfPending) {
     Called last = called;
     if (last != null && (evenIfPending || last.reply.isCompletedExceptionally())) {

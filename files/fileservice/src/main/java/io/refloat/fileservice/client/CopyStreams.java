@@ -1,8 +1,8 @@
 package io.refloat.fileservice.client;
 
-import io.refloat.environment.ClusterVersion;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
@@ -99,7 +99,10 @@ final class CopyStreams implements CopyStream.Observer {
     }
     inFlight.add(new Batch(sent, sync, now));
     AppendRequest batch =
-        announcing().setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes())).setSync(sync).build();
+        announcing()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .setSync(sync)
+            .build();
     for (CopyStream stream : streams) {
       if (asCalls && !frames.range().isEmpty()) {
         stream.sendQuickly(batch, offset);

@@ -1,7 +1,5 @@
 package io.refloat.fileservice.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -14,6 +12,8 @@ import io.refloat.protocol.files.AppendRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -176,7 +176,8 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     takeTurn();
   }
 
-  private void serve(List<AppendRequest> group, @Nullable CompletableFuture<AppendReply> called, boolean last) {
+  private void serve(
+      List<AppendRequest> group, @Nullable CompletableFuture<AppendReply> called, boolean last) {
     try {
       if (!group.isEmpty() && store(target == null ? open(group.getFirst()) : target, group)) {
         answer(called, called == null || group.size() > 1);

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.node;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -43,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
@@ -94,7 +94,9 @@ final class CopiesService implements AutoCloseable {
     this.searches = new DamageSearches(environment, store, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
-    this.appends = new AppendStream.Host(name, store, folder, writes, new ConcurrentHashMap<>(), streamPermits::release);
+    this.appends =
+        new AppendStream.Host(
+            name, store, folder, writes, new ConcurrentHashMap<>(), streamPermits::release);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
     this.chores = new DiskThreads(environment, "chore", 2);
@@ -107,7 +109,11 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getCreateMethod(),
         CreateRequest::getNode,
         request -> writes.answer(() -> create(request)));
-    add(routes, CopiesGrpc.getAppendOneMethod(), AppendRequest::getNode, request -> AppendStream.appendOne(appends, request));
+    add(
+        routes,
+        CopiesGrpc.getAppendOneMethod(),
+        AppendRequest::getNode,
+        request -> AppendStream.appendOne(appends, request));
     add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
     add(routes, CopiesGrpc.getRevokeManyMethod(), RevokeManyRequest::getNode, this::revokeMany);

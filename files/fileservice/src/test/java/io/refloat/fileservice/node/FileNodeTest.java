@@ -1,7 +1,5 @@
 package io.refloat.fileservice.node;
 
-import io.refloat.protocol.files.CopiesGrpc;
-import io.refloat.protocol.files.AppendRequest;
 import static io.refloat.fileservice.node.NodeCalls.FRAME_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +14,8 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.AppendRequest;
+import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
