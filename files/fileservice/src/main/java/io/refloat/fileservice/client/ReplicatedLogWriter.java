@@ -73,13 +73,13 @@ final class ReplicatedLogWriter implements LogWriter {
   /** By compression, since the current segment began. */
   private final AtomicLong bytesSaved = new AtomicLong();
 
+  private volatile long progressAtNanos;
   private volatile List<NodeClock> clocks = List.of();
 
   // The step's own.
   private @Nullable CopyStreams current;
   private @Nullable Claim claim;
   private List<FileNodeInfo> culprits = List.of();
-  private long progressAtNanos;
   private boolean wasBusy;
   private boolean wasLate;
 
@@ -234,9 +234,18 @@ final class ReplicatedLogWriter implements LogWriter {
           nodes.timeouts().lagCheck(),
           () -> {
             ticking.set(false);
-            steps.schedule();
+            // A step would wake a second thread, and between two appends it has nothing to do.
+            if (queue.bytes() == 0 && !isAnnouncementDue()) {
+              keepTicking();
+            } else {
+              steps.schedule();
+            }
           });
     }
+  }
+
+  private boolean isAnnouncementDue() {
+    return environment.nanos() - progressAtNanos > ANNOUNCE_AFTER.toNanos();
   }
 
   private void acknowledge(CopyStreams streams) {
@@ -245,8 +254,7 @@ final class ReplicatedLogWriter implements LogWriter {
 
       queue.acknowledge(streams.stored().end());
       progressAtNanos = environment.nanos();
-    } else if (streams.hasNewsForFollowers()
-        && environment.nanos() - progressAtNanos > ANNOUNCE_AFTER.toNanos()) {
+    } else if (streams.hasNewsForFollowers() && isAnnouncementDue()) {
       streams.announce();
     }
   }
