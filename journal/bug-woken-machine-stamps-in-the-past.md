@@ -44,13 +44,13 @@ To follow the wall clocks at once after every cold start should pass them, but w
 But a client's clock still vouched for its server's. If one host stopped both, and the client wrote within a heartbeat of waking, the cell was stamped 45 s in the past and expired that much early.
 
 Now every write that leaves a timestamp to the server, in any table, and every write to a table with a limit on age, first waits for another machine's clock (`StorageClockCheck`).
-The server asks the three file nodes that hold its log. One in another rack decides alone, since a host lies in one rack. Otherwise all must agree. If they do not, or storage shows no clocks, witnesses are asked.
+The server asks the file nodes that hold its log. One in another rack decides alone, since a host lies in one rack, so usually only one is asked. Otherwise all must agree. If they do not, or storage shows no clocks, witnesses are asked.
 The table of clients' clocks is gone.
 
 | option | an ordinary put pays | verdict |
 |---|---|---|
 | Ask two witnesses first | The slower of two round trips, and 100 ms when a witness has just been lost | Built earlier. It makes a write depend on two more machines, so it is now only the fallback |
-| Ask the log's file nodes first | The quickest of three round trips, with no disk. The write needs those nodes anyway | **Taken** |
+| Ask the log's file nodes first | One round trip, with no disk. The write needs those nodes anyway | **Taken** |
 | Have the append's answers carry clocks, and withhold the acknowledgement | Nothing | Unsound. The stale stamp is durable by then. Reads show it, and the retry is acknowledged from the dedup table, here or by an heir |
 | The same, and log a correction before the acknowledgement | Nothing | A crash between the two edits leaves the first, and there is no tombstone for one version |
 | Have file nodes refuse an append that is late by their own clock | Nothing | A file node on the stopped host takes it, and a seal may choose that copy. The edit is in the memtable already, so the server would have to give up its shards, and this fault occurs only while no coordinator could hand them out again. HDFS cannot do it |
@@ -60,14 +60,18 @@ The last three were only thought through. Nothing that has reached the server di
 We looked for neighbouring cases, and found two. A table with no limit on age had the same stale stamp. And in a cluster of one rack a server had only two witnesses, so one that shared its host outvoted the other. It now has up to six.
 Tests, in `ClocksOfRequestsTest`: `norDoesOneOnAnotherMachineThatWasSuspendedForJustAsLong`, `norDoesItForATableWithNoLimitOnAge` and `aWholeHostWakesToTrueTimestampsOnAnyStorage`.
 
+An independent reader then found a third. A table with no limit on age went on after one round in vain, which we had called unavoidable. But if the woken machine's network came back 10 s late, its write waited for the log anyway, and was acknowledged 35 s behind.
+Where storage shows clocks, nothing is now stamped until the clock is confirmed (`WokenHostTest`). On HDFS the write waits for an append to succeed, and the witnesses are given up only if they are silent after that too.
+The price is that such tables refuse a write that needs a timestamp while the file nodes' clocks leave the time undecided, which a coordinator's cold start ends within 15 s.
+
 ## What is left
 
 Each case needs a hypervisor that hides the stop, and stops the client too.
 
 1. **No monotonic clock ran on.** Every process then sees exactly what it sees when all wall clocks jump: the same monotonic readings, the same messages, the same step of the wall clock. One run needs the step at once, and the other forbids it.
    Timestamps are behind for a minute, and nothing expires early. Test: `AnchoredClocksTest.soDoesAVirtualMachineThatWasStoppedWithItsClient`, which is expected to fail.
-2. **No clock that ran on can be heard.** The server then sees what it sees when all those machines have died. A table with a limit on age is refused, unless a second stopped machine agrees with it. Other tables must be served within 60 s, so they go by the server's own clock.
-   A longer wait would only move this case. So after one round in vain, such writes ask only the file nodes until a witness answers again, which is tried every heartbeat.
+2. **On HDFS, storage answers but no clock that ran on does.** The server then sees what it sees when all those machines have died. A table with a limit on age is refused, unless a second stopped machine agrees with it. Other tables must be served within 60 s, so they go by the server's own clock.
+   A longer wait would only move this case. They do not wait again until a witness has answered, which is tried every heartbeat.
 3. **Only one machine's clock ran on.** Against two that agree, it looks just as one that has leapt, until a wall clock bears it out.
 
 A server asks its log's file nodes, or on HDFS two witnesses, and not the whole cluster. If there is a second rack, one of them is in it. A cluster of one rack tells us nothing of its hosts, and one host may then hold all that are asked, as it may hold all three copies of a log.

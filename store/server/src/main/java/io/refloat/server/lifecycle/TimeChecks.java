@@ -36,6 +36,27 @@ public final class TimeChecks {
       BooleanSupplier mayBegin,
       Supplier<CompletableFuture<Boolean>> after) {}
 
+  /** The nodes of storage that hold the server's log. No method blocks. */
+  public interface LogHolders {
+    boolean showClocks();
+
+    /** Whether their clocks, read from now on, agree with this one. False proves nothing. */
+    CompletableFuture<Boolean> clocksAgree();
+
+    /** Completes once they have taken an append, or the log has failed. */
+    CompletableFuture<?> awaitAppend();
+  }
+
+  private enum Verdict {
+    CONFIRMED,
+    UNKNOWN,
+    /**
+     * Storage can be reached but shows no clock, and no witness answers. That may last, so a table
+     * with no limit on age goes on.
+     */
+    ALONE
+  }
+
   private final ServerClock clock;
   private final Witnesses witnesses;
   private final long machine;
@@ -88,37 +109,56 @@ public final class TimeChecks {
     return new Check(hasTime, () -> clock.mayStamp(clock.anchored().now()), () -> YES);
   }
 
-  /** For the one timestamp of a bulk load's file. */
+  /**
+   * For the one timestamp of a bulk load's file. A load needs a coordinator, so it is never alone.
+   */
   public Check ofLoadedFile() {
-    return beforeWrite(witnesses.confirm());
+    return by(askWitnesses());
   }
 
   /**
    * A client's clock vouches for nothing, since it may have been stopped together with this one.
-   *
-   * @param askStorage says whether the clocks of file nodes, read from now on, agree with this one
    */
-  public Check ofWrite(
-      boolean limitsAge, WriteRequest request, Supplier<CompletableFuture<Boolean>> askStorage) {
+  public Check ofWrite(boolean limitsAge, WriteRequest request, LogHolders log) {
     if (request.getMachine() != machine) {
       clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
     }
     if (!limitsAge && !leavesATimestampToTheServer(request)) {
       return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
     }
-    return beforeWrite(
-        askStorage.get().thenCompose(agrees -> afterStorage(agrees, limitsAge, request)));
+    return by(
+        log.clocksAgree()
+            .thenCompose(
+                agree ->
+                    agree && witnesses.isSettled(clock.anchored().now())
+                        ? completedFuture(Verdict.CONFIRMED)
+                        : askWitnesses(limitsAge, request, log)));
   }
 
-  /** A table with no limit on age must go on at full speed while nobody answers. */
-  private CompletableFuture<Boolean> afterStorage(
-      boolean agrees, boolean limitsAge, WriteRequest request) {
-    if (agrees && witnesses.isSettled(clock.anchored().now())) {
-      return YES;
+  private Check by(CompletableFuture<Verdict> verdict) {
+    return new Check(
+        verdict.thenApply(it -> it == Verdict.CONFIRMED && !clock.isExpiryOverdue()),
+        () -> verdict.join() != Verdict.UNKNOWN && clock.mayStamp(clock.anchored().now()),
+        () -> YES);
+  }
+
+  private CompletableFuture<Verdict> askWitnesses() {
+    return witnesses.confirmClock().thenApply(yes -> yes ? Verdict.CONFIRMED : Verdict.UNKNOWN);
+  }
+
+  private CompletableFuture<Verdict> askWitnesses(
+      boolean limitsAge, WriteRequest request, LogHolders log) {
+    if (limitsAge || log.showClocks()) {
+      return askWitnesses();
     }
-    return limitsAge || witnesses.areWorthAsking() || witnesses.isInDoubt() || isAhead(request)
-        ? witnesses.confirm()
-        : NO;
+    if (witnesses.areGone() && !witnesses.isInDoubt() && !isAhead(request)) {
+      return completedFuture(Verdict.ALONE);
+    }
+    return witnesses
+        .confirmClock()
+        .thenCompose(
+            yes -> yes ? YES : log.awaitAppend().thenCompose(_ -> witnesses.confirmOrGiveUp()))
+        .thenApply(yes -> yes ? Verdict.CONFIRMED : Verdict.ALONE);
   }
 
   /** By the time that its client has carried, or by the wall clock of one that has seen none. */

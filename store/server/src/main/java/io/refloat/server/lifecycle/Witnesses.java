@@ -51,7 +51,7 @@ public final class Witnesses implements AutoCloseable {
   private volatile long allAskedAt = Long.MIN_VALUE;
 
   private volatile long wallLeadAskedAbout;
-  private volatile boolean wereAskedInVain;
+  private volatile boolean areGivenUp;
   private volatile boolean closed;
 
   // Guarded by this.
@@ -139,9 +139,14 @@ public final class Witnesses implements AutoCloseable {
     return agrees;
   }
 
-  /** False if there is no other machine, or all were asked in vain and none has agreed since. */
-  boolean areWorthAsking() {
-    return !wereAskedInVain && !clock.isOnlyMachine();
+  /** Whether there is no other machine, or they were given up and none has agreed since. */
+  boolean areGone() {
+    return areGivenUp || clock.isOnlyMachine();
+  }
+
+  /** Like {@link #confirmClock}, for a caller that has just found this machine's network up. */
+  CompletableFuture<Boolean> confirmOrGiveUp() {
+    return confirmClock().whenComplete((yes, _) -> areGivenUp = !yes);
   }
 
   /** Whether the time was confirmed within a heartbeat, and nothing has put it in doubt since. */
@@ -163,6 +168,11 @@ public final class Witnesses implements AutoCloseable {
    * call began. Never blocks, and never fails.
    */
   CompletableFuture<Boolean> confirm() {
+    return confirmClock().thenApply(yes -> yes && !clock.isExpiryOverdue());
+  }
+
+  /** The same for timestamps alone, which need no record of the time. */
+  CompletableFuture<Boolean> confirmClock() {
     CompletableFuture<Boolean> round;
     boolean isDue;
     waits.increment();
@@ -210,7 +220,7 @@ public final class Witnesses implements AutoCloseable {
             isConfirmed -> {
               wallLeadAskedAbout = wallLead;
               roundTimes.record(environment.since(began));
-              round.complete(isConfirmed && !clock.isExpiryOverdue());
+              round.complete(isConfirmed);
               if (isNextDue()) {
                 calls.afterTurn().execute(this::begin);
               }
@@ -246,7 +256,6 @@ public final class Witnesses implements AutoCloseable {
     return decided.thenApply(
         isDecided -> {
           allAskedAt = now.monotonic();
-          wereAskedInVain = !isDecided;
           return isDecided || clock.confirmByItself();
         });
   }
@@ -263,7 +272,7 @@ public final class Witnesses implements AutoCloseable {
   private boolean take(LocalClock.State asked, Optional<Bounds> decided) {
     if (decided.isPresent()) {
       clock.confirm(asked.steps().coldStarts(), decided.get());
-      wereAskedInVain = false;
+      areGivenUp = false;
     }
     return decided.isPresent();
   }

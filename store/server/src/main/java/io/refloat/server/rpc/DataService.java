@@ -195,7 +195,7 @@ public final class DataService {
     Supplier<TimeChecks.Check> checks =
         () ->
             request instanceof WriteRequest write
-                ? time.ofWrite(desk.limitsAge(operations), write, desk.clocks()::fresh)
+                ? time.ofWrite(desk.limitsAge(operations), write, desk.clocks())
                 : time.ofRead(desk.limitsAge(operations));
     var runner = new CallRunner<>(operations, call, scheduler, environment);
     runner.startWith(CallContext.onceTimeIsChecked(desk, checks, tickets != null));

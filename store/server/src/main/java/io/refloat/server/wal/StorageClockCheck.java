@@ -3,6 +3,7 @@ package io.refloat.server.wal;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockReading;
+import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.storage.NodeClock;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Compares this server's clock with those of the file nodes that hold its log, before a write is
  * stamped. The write needs those nodes anyway, so it comes to depend on no others.
  */
-public final class StorageClockCheck {
+public final class StorageClockCheck implements TimeChecks.LogHolders {
   private final WriteAheadLog log;
   private final String rack;
   private final String machine;
@@ -49,11 +50,18 @@ public final class StorageClockCheck {
     this.rounds = new SharedRounds(this::ask, afterTurn, log.beat()::runInTimeForNext);
   }
 
-  /**
-   * True if clocks that were read after this call began agree with this server's. False proves
-   * nothing, and is all that storage without clocks can say. Never blocks.
-   */
-  public CompletableFuture<Boolean> fresh() {
+  @Override
+  public boolean showClocks() {
+    return log.showsClocks();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitAppend() {
+    return log.commitFresh();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> clocksAgree() {
     return log.showsClocks() ? rounds.join() : CompletableFuture.completedFuture(false);
   }
 

@@ -13,8 +13,10 @@ import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +93,32 @@ class ClocksOfRequestsTest {
             assertThat(millisBehind(cluster, table)).isBetween(-200L, 20L);
           });
     }
+  }
+
+  @Test
+  void onStorageWithoutClocksAWriteWaitsForTheNetworkBeforeItGivesTheWitnessesUp() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
+          Machine owner = cluster.machines.all.getLast();
+          cluster.moveTo(owner);
+          SimulatedNode client = simulation.node(owner.toString());
+          Table table = cluster.machines.clientOn(client).table("t");
+          millisBehind(cluster, table);
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          client.suspend();
+          owner.suspendServer(ofSeconds(45));
+          client.resume();
+
+          var isBack = new CompletableFuture<Fate>();
+          cluster.machines.cutFromTheOthers(owner);
+          cluster.machines.faultsOfStorage = (_, _) -> isBack.join();
+          simulation.driver().after(ofSeconds(7), simulation.links()::heal);
+          simulation.driver().after(ofSeconds(7), () -> isBack.complete(Fate.PROMPT));
+
+          assertThat(millisBehind(cluster, table)).isNotPositive();
+        });
   }
 
   @Test
