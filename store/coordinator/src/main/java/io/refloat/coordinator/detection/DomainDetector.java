@@ -216,7 +216,7 @@ final class DomainDetector {
     long lasted = round - silence.beganAt;
     boolean flaps =
         silence.hadVerdict || (stallOf(domain) > 0 && silence.rounds >= ROUNDS_TO_GIVE_UP);
-    if (silence.isSudden && !flaps) {
+    if (silence.isNearlySudden && !flaps) {
       int noise = Math.min(silence.rounds, ROUNDS_TO_GIVE_UP);
       machineNoise = Math.max(machineNoise, noise);
       rackNoise = Math.max(rackNoise, domain.isRack() ? noise : 0);

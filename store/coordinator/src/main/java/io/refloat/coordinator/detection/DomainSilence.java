@@ -1,11 +1,14 @@
 package io.refloat.coordinator.detection;
 
+import io.refloat.environment.Timeouts;
 import java.util.List;
 
 /** One silence of a {@link FailureDomain}, from the first probe that it missed to its next echo. */
 final class DomainSilence {
   /** Nodes that miss their first probes within so many rounds fell silent together. */
   private static final int TOGETHER = 2;
+
+  private static final int NEARLY_TOGETHER = Timeouts.PROBES_PER_SILENCE / 4;
 
   /** So many processes do not pause together by chance, even if all are busy servers. */
   private static final int BEYOND_CHANCE = 8;
@@ -29,6 +32,9 @@ final class DomainSilence {
   /** Whether it began as the loss of the whole domain would. */
   final boolean isSudden;
 
+  /** Whether its nodes fell silent within half a second, so that the next time may be sudden. */
+  final boolean isNearlySudden;
+
   Stage stage;
 
   /** Those in which most racks answered. */
@@ -43,12 +49,17 @@ final class DomainSilence {
     this.domain = domain;
     beganAt = round;
     nodes = domain.members.stream().filter(ProbedNode::wasEverHeard).map(it -> it.node).toList();
-    // A node that was away already says nothing: one pause of the last would pass for a loss.
-    List<ProbedNode> fallen =
-        domain.members.stream().filter(it -> it.answeredWithin(TOGETHER)).toList();
-    isSudden =
-        fallen.size() >= (fallen.stream().anyMatch(it -> it.node.isFileNode()) ? 2 : BEYOND_CHANCE);
+    isSudden = fellWithin(domain, TOGETHER);
+    isNearlySudden = fellWithin(domain, NEARLY_TOGETHER);
     stage = isSudden ? Stage.BRIEF : Stage.DISMISSED;
+  }
+
+  /** A node that was away already says nothing: one pause of the last would pass for a loss. */
+  private static boolean fellWithin(FailureDomain domain, int rounds) {
+    List<ProbedNode> fallen =
+        domain.members.stream().filter(it -> it.answeredWithin(rounds)).toList();
+    return fallen.size()
+        >= (fallen.stream().anyMatch(it -> it.node.isFileNode()) ? 2 : BEYOND_CHANCE);
   }
 
   boolean isSuspected() {

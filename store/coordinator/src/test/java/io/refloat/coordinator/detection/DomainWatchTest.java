@@ -114,6 +114,22 @@ class DomainWatchTest {
         });
   }
 
+  /** As when the collections of a server and a file node begin at slightly different times. */
+  @Test
+  void soDoPausesThatOnlyOverlap() {
+    run(
+        simulation -> {
+          each(in("d").and(WatchedNode::isFileNode), SimulatedNode::pause);
+          sleep(simulation, 200);
+          stall(simulation, "d", 250);
+          sleep(simulation, 2_000);
+
+          stall(simulation, "d", 250);
+
+          assertThat(everLost).isEmpty();
+        });
+  }
+
   @Test
   void aLongerStallThatBroughtNoVerdictIsForgottenAsSoon() {
     run(
