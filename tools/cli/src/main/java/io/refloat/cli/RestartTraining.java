@@ -1,5 +1,7 @@
 package io.refloat.cli;
 
+import java.util.stream.Collectors;
+import io.refloat.storage.StorageNode;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -75,7 +77,18 @@ final class RestartTraining {
     try (var storage = FileService.connect(running.catalog());
         LogWriter writer = storage.createLog(path)) {
       writer.append(new byte[1]).join();
+      prepareItsFence(running, path);
+      writer.append(new byte[1]).join();
       storage.fenceLog(path);
+    }
+  }
+
+  /** With every node in doubt, so that the seal also asks who keeps lengths. */
+  private static void prepareItsFence(Layout running, StoragePath path) {
+    try (var storage = FileService.connect(running.catalog())) {
+      Set<String> all = storage.nodes().stream().map(StorageNode::address).collect(Collectors.toSet());
+      storage.hint(new SilentNodes(all, Set.of(), Set.of(), Set.of()));
+      storage.prepareFence(path);
     }
   }
 }
