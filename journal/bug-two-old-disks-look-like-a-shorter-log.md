@@ -106,7 +106,7 @@ We also ran it with next to no rest (1 ms) and one command in flight. `bench sto
 The machine was much busier in the second pair. In both, a Raft commit for every few appends cost more than the appends did, and the time would still not be zero. So the rest stays.
 
 It is not free either. With five new members on that machine, 100 appends a second raised the catalog from 0.27 cores to 0.57, and the five file nodes' heartbeat threads from 0.02 to 0.07.
-That is for thirteen commands a second where there were two, and does not grow with the rate of appends. Warm members were not measured.
+That is for thirteen commands a second where there were two, and does not grow with the rate of appends. Warm members were not measured. [There are now eight](preparing-the-fence.md#the-record-of-lengths).
 
 ### A copy that returns is asked
 
@@ -138,7 +138,8 @@ What no node had been told before its power went, or for under half a second in 
 | **Each copy's node sends them, only while the catalog is late** | Chosen. A sound cluster sends and syncs nothing more |
 
 The leader gives each node a list: the next twelve nodes of a ring in which zones and racks take turns, and then the catalog's members (`KeeperRing`). A member needs no quorum to keep a length, so three file nodes with one member left are covered too.
-The catalog is *late* once a heartbeat has gone unanswered for 75 ms, or the leader says that its last command has taken that long. The node then sends its lengths every 75 ms, down the list until four have saved them (`LengthSpreader`).
+The catalog is *late* once a heartbeat has gone unanswered for 40 ms, or the leader says that its last command has taken 60. Where heartbeats are always slow the 40 ms grow, up to 250, since keepers would only add to the load.
+The node then sends its lengths every 120 ms, down the list until four have saved them (`LengthSpreader`).
 A keeper treats them as its own: it saves them, and reports them until they are recorded.
 
 A fence can come before those reports, or the catalog may not hear a keeper. So a seal asks every node and member (`LengthRecall`) unless two witnesses have spoken, the catalog hears them, and its leader has been recording steadily for two seconds.
@@ -146,8 +147,10 @@ A keeper forgets a length once it is recorded, which may fall between the fence'
 
 A follower reports each length that has stopped growing (`FollowedLengths`), and its own fences go by what it has seen. We first thought of passing the standby's position to its fence. That is too little, since repair or another coordinator may seal first.
 
-`UnrecordedLengthsTest` has these cases. At version 6, which turns all of this off, each of the eleven sealed five entries of six.
+`UnrecordedLengthsTest` has these cases. At version 6, which turns all of this off, each of the first eleven sealed five entries of six.
 
 What is left is the argument above, with "catalog" replaced by "every disk that was told". In the first quarter of a second none has been. Later it takes the three copies, the catalog's quorum at the time of the write, and every keeper besides.
 Whatever number of keepers is chosen, a fault that takes them all leaves the machines in reach as a plain power cut would. A node also gives up if its twelve file nodes and all members are down together, though a larger cluster may have others.
-A keeper that answers later than the fence waits (1 s after a power cut, 100 ms if the catalog does not hear it, 25 ms beside a witness) counts as away.
+
+At first a fence gave a member only 100 ms, and an independent check lost an entry whose one keeper was 200 ms away. With no witness, every keeper now gets a call's time (3 s), as a third copy does.
+So a restart while a rack is still silent takes those 3 s longer, once for each coordinator. Beside one witness the wait is 1 s, and beside two 25 ms, since those must then have been restored with their memory. A keeper that is later counts as away.

@@ -1,7 +1,5 @@
 package io.refloat.cli;
 
-import java.util.stream.Collectors;
-import io.refloat.storage.StorageNode;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -16,11 +14,13 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageNode;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The part of the {@link AotTrainingRun} in which nodes start on used disks and find their peers
@@ -86,7 +86,8 @@ final class RestartTraining {
   /** With every node in doubt, so that the seal also asks who keeps lengths. */
   private static void prepareItsFence(Layout running, StoragePath path) {
     try (var storage = FileService.connect(running.catalog())) {
-      Set<String> all = storage.nodes().stream().map(StorageNode::address).collect(Collectors.toSet());
+      Set<String> all =
+          storage.nodes().stream().map(StorageNode::address).collect(Collectors.toSet());
       storage.hint(new SilentNodes(all, Set.of(), Set.of(), Set.of()));
       storage.prepareFence(path);
     }

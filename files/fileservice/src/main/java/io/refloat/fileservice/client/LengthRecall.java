@@ -14,8 +14,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Asks every file node and catalog member for the lengths that it keeps, when a seal cannot rest on
@@ -26,7 +26,10 @@ final class LengthRecall {
   private final CatalogClient catalog;
   private final RequestBatcher<Question, Long> rounds;
 
-  private record Question(SegmentId segment, boolean patient) {}
+  /** When each last let a whole call's time pass. It is not waited for again for a while. */
+  private final Map<Address, Long> waitedOutNanos = new ConcurrentHashMap<>();
+
+  private record Question(SegmentId segment, long witnesses) {}
 
   LengthRecall(NodeDirectory nodes, CatalogClient catalog) {
     this.nodes = nodes;
@@ -37,15 +40,16 @@ final class LengthRecall {
   }
 
   /**
-   * The most that anybody knows to have been acknowledged. A {@code patient} round is for after a
-   * power cut, when processes are cold and the catalog's opinion of them is out of date.
+   * The most that anybody knows to have been acknowledged. The fewer of its copies are {@code
+   * witnesses}, the longer it waits.
    */
-  long acknowledgedOf(SegmentId segment, boolean patient) {
-    return rounds.begin(new Question(segment, patient)).join();
+  long acknowledgedOf(SegmentId segment, long witnesses) {
+    return rounds.begin(new Question(segment, witnesses)).join();
   }
 
   private List<Long> askAll(List<Question> questions) {
-    Map<Address, Duration> limits = limitsFor(questions.stream().anyMatch(Question::patient));
+    Map<Address, Duration> limits =
+        limitsFor(questions.stream().mapToLong(Question::witnesses).min().orElseThrow());
     var answers = new CompletionQueue<Address, LengthList>(nodes.environment());
     limits.keySet().forEach(keeper -> answers.expect(keeper, ask(keeper)));
     var known = new UnrecordedLengths();
@@ -53,29 +57,44 @@ final class LengthRecall {
     while (!limits.isEmpty()) {
       Duration left = Collections.max(limits.values()).minus(nodes.environment().since(start));
       CompletionQueue.Answer<Address, LengthList> answer = answers.next(left).orElse(null);
+      if (nodes.environment().since(start).compareTo(nodes.timeouts().call()) >= 0) {
+        limits.keySet().forEach(keeper -> waitedOutNanos.put(keeper, nodes.environment().nanos()));
+      }
       if (answer == null) {
         break;
       }
       limits.remove(answer.from());
-      Optional.ofNullable(answer.reply()).ifPresent(known::putAll);
+      if (answer.reply() != null) {
+        waitedOutNanos.remove(answer.from());
+        known.putAll(answer.reply());
+      }
     }
     return questions.stream().map(it -> known.lengthOf(it.segment())).toList();
   }
 
-  /** How long each keeper is waited for. Nobody hears from members, so none is waited for long. */
-  private Map<Address, Duration> limitsFor(boolean patient) {
+  /**
+   * How long each keeper is waited for. With no witness the power has probably been cut, and then
+   * the catalog's opinion of who is silent is out of date.
+   */
+  private Map<Address, Duration> limitsFor(long witnesses) {
     Duration brief =
-        nodes.health().limit(Duration.ZERO, patient ? Cost.NEW_SEGMENT : Cost.EXTRA_CALL);
-    Duration ofTheSilent = patient ? brief : Duration.ZERO;
-    Duration ofTheHeard = patient ? nodes.timeouts().late() : brief;
+        nodes.health().limit(Duration.ZERO, witnesses == 0 ? Cost.NEW_SEGMENT : Cost.EXTRA_CALL);
+    Duration usual =
+        witnesses == 0 ? nodes.timeouts().call() : witnesses == 1 ? nodes.timeouts().late() : brief;
+    Duration ofTheSilent = witnesses == 0 ? usual : Duration.ZERO;
     var limits = new LinkedHashMap<Address, Duration>();
     for (Address member : catalog.members()) {
-      limits.put(member, nodes.isRackHinted(catalog.rackOf(member)) ? ofTheSilent : brief);
+      limits.put(member, nodes.isRackHinted(catalog.rackOf(member)) ? ofTheSilent : usual);
     }
     for (FileNodeInfo node : nodes.all()) {
-      limits.merge(
-          node.address(), nodes.isSilent(node) ? ofTheSilent : ofTheHeard, Comparators::max);
+      limits.merge(node.address(), nodes.isSilent(node) ? ofTheSilent : usual, Comparators::max);
     }
+    waitedOutNanos
+        .values()
+        .removeIf(at -> nodes.environment().since(at).compareTo(nodes.timeouts().giveUp()) > 0);
+    limits.replaceAll(
+        (keeper, limit) ->
+            waitedOutNanos.containsKey(keeper) ? Comparators.min(limit, brief) : limit);
     return limits;
   }
 
@@ -86,6 +105,6 @@ final class LengthRecall {
             keeper,
             LengthsGrpc.getRecallMethod(),
             RecallRequest.getDefaultInstance(),
-            nodes.timeouts().late());
+            nodes.timeouts().diskCall());
   }
 }

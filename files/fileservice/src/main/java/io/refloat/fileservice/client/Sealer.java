@@ -137,7 +137,7 @@ final class Sealer {
         && (recordMayLag
             || choice.witnesses() < 2
             || heard.stream().map(Testimony::node).anyMatch(nodes::isSilent))) {
-      least = Math.max(least, recall.acknowledgedOf(id, choice.witnesses() == 0));
+      least = Math.max(least, recall.acknowledgedOf(id, choice.witnesses()));
     }
     return listed.toBuilder().setAcknowledged(least).build();
   }

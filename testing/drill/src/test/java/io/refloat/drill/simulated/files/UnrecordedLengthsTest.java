@@ -81,6 +81,23 @@ class UnrecordedLengthsTest {
   }
 
   @Test
+  void soDoesOneWhoseAnswersTakeAMoment() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          var trial = new OldCopies(it);
+          List<CatalogHost> members = it.service.consensus.members();
+          kill(members.subList(0, 2));
+          trial.writeTheSixth(SECOND);
+          it.service.simulation.links().delay(members.getLast().name, Duration.ofMillis(200));
+          trial.cutThePower();
+          trial.assertRefusedUntilTheThirdIsBack();
+        });
+  }
+
+  @Test
   void theFenceAsksKeepersThatTheCatalogCannotHear() {
     RepairScenario.runAtNewest(
         scratch,
