@@ -60,7 +60,7 @@ final class RecoveryTraining {
           var _ = StorageServer.start(server, environment, network, storage)) {
         requests.awaitLive(DOOMED);
         requests.create(SHARDS);
-        client.admin().run(moveShard(TABLE, key(0), DOOMED));
+        requests.reshape(DOOMED);
         exercise(requests, BATCHES);
       }
       requests.revisit(BATCH_ROWS);

@@ -1,6 +1,11 @@
 package io.refloat.cli.rehearsal;
 
+import io.refloat.client.OperationRequest;
 import static io.refloat.client.OperationRequest.createTable;
+import static io.refloat.client.OperationRequest.splitShard;
+import static io.refloat.client.OperationRequest.mergeShards;
+import static io.refloat.client.OperationRequest.moveShard;
+
 import static io.refloat.client.OperationRequest.evenHexSplits;
 
 import com.google.common.primitives.Longs;
@@ -80,6 +85,20 @@ public final class SampleRequests {
       answers.add(table.writeAsync(change(anyRow(), Long.BYTES)));
     }
     answers.forEach(CompletableFuture::join);
+  }
+
+  /** Splits the first shard, merges it again and moves it, each while its rows are in use. */
+  public void reshape(String target) {
+    List<OperationRequest> operations =
+        List.of(splitShard(table.name(), key(0).concat(COLUMN)), mergeShards(table.name(), key(0)), moveShard(table.name(), key(0), target));
+    for (OperationRequest operation : operations) {
+      var done = CompletableFuture.runAsync(() -> client.admin().run(operation), it -> environment.start("operation", it));
+      while (!done.isDone()) {
+        table.write(change(0, Long.BYTES));
+        table.getAsync(key(0), Cells.NEWEST).join();
+      }
+      done.join();
+    }
   }
 
   private int anyRow() {
