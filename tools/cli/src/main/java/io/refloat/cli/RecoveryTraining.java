@@ -2,7 +2,6 @@ package io.refloat.cli;
 
 import static io.refloat.cli.rehearsal.SampleRequests.key;
 import static io.refloat.client.OperationRequest.mergeShards;
-import static io.refloat.client.OperationRequest.moveShard;
 
 import io.refloat.cli.rehearsal.SampleRequests;
 import io.refloat.client.ClientOptions;

@@ -159,9 +159,8 @@ public final class Reassigner {
             .filter(it -> logged.isLiving(it.incarnation()) && isFit.test(state, it.incarnation()))
             .toList();
     int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
-    boolean isOnlyLoss = !survivors.isEmpty() && online + state.shardsOn(owners.getFirst()).size() == state.shards().size();
- // After the loss of most servers, more will probably be back by then.
-    if ((2 * online >= state.shards().size() || isOnlyLoss) && !gate.candidates(state, term.nanos()).isEmpty()) {
+    // After the loss of most servers, more will probably be back by then.
+    if (2 * online >= state.shards().size() && !gate.candidates(state, term.nanos()).isEmpty()) {
       planner.plan(transaction, owners, survivors);
     }
   }

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +28,7 @@ public final class ClusterState {
   private final Map<TableId, TableState> tables = new HashMap<>();
   private final Map<String, TableState> tablesByName = new TreeMap<>();
   private final Map<ShardId, ShardState> shards = new HashMap<>();
-  private final Map<IncarnationId, Hosted> shardsByServer = new HashMap<>();
+  private final ShardsByServer shardsByServer = new ShardsByServer();
   private final Set<ShardId> quarantined = new TreeSet<>();
   private final Set<ShardId> unsettled = new HashSet<>();
   private final TableTotals totals = new TableTotals();
@@ -49,15 +48,10 @@ public final class ClusterState {
   private long lastShard;
   private long lastEpoch;
   private long lastIncarnation;
-  private long lastRevision;
+
   private long handoverBytes;
   private Waker waker = _ -> {};
   private Waker observer = _ -> {};
-
-  private static final class Hosted {
-    final Set<ShardId> shards = new LinkedHashSet<>();
-    long revision;
-  }
 
   /** The state of a new cluster. */
   public ClusterState() {}
@@ -274,8 +268,7 @@ public final class ClusterState {
 
   /** The shards that a server has or may have open, or that wait for its log to be fenced. */
   public Set<ShardId> shardsOn(IncarnationId server) {
-    Hosted hosted = shardsByServer.get(server);
-    return hosted == null ? Set.of() : Collections.unmodifiableSet(hosted.shards);
+    return shardsByServer.on(server);
   }
 
   /**
@@ -283,8 +276,7 @@ public final class ClusterState {
    * death orphans them. It is not durable.
    */
   public long revisionOf(IncarnationId server) {
-    Hosted hosted = shardsByServer.get(server);
-    return hosted == null ? 0 : hosted.revision;
+    return shardsByServer.revisionOf(server);
   }
 
   /** The shards that are {@linkplain ShardState#isQuarantined quarantined}, in order of id. */
@@ -375,7 +367,7 @@ public final class ClusterState {
             && after.phase() == Phase.RECOVERING
             && !after.isQuarantined();
     if (!isOnlyOrphaned) {
-      reindexByServer(before, after);
+      shardsByServer.replace(before, after);
     }
     waker.wake(after.id());
     if (!(isOnlyOrphaned && before.isSettled() && !before.isOnProbation())) {
@@ -451,7 +443,7 @@ public final class ClusterState {
     if (shard.isQuarantined()) {
       quarantined.add(shard.id());
     }
-    indexByServer(shard);
+    shardsByServer.add(shard);
   }
 
   private void noteIfUnsettled(ShardState shard) {
@@ -459,28 +451,6 @@ public final class ClusterState {
       unsettled.add(shard.id());
     } else {
       unsettled.remove(shard.id());
-    }
-  }
-
-  private void indexByServer(ShardState shard) {
-    if (shard.phase() != Phase.CLOSED) {
-      Hosted hosted = shardsByServer.computeIfAbsent(shard.server(), _ -> new Hosted());
-      hosted.shards.add(shard.id());
-      hosted.revision = ++lastRevision;
-    }
-  }
-
-  private void reindexByServer(ShardState before, ShardState after) {
-    if (before.phase() == Phase.CLOSED) {
-      indexByServer(after);
-      return;
-    }
-    Hosted hosted = requireNonNull(shardsByServer.get(before.server()));
-    hosted.revision = ++lastRevision;
-    if (after.phase() == Phase.CLOSED
-        && hosted.shards.remove(before.id())
-        && hosted.shards.isEmpty()) {
-      shardsByServer.remove(before.server());
     }
   }
 }

@@ -35,7 +35,8 @@ public final class Rehearsal {
       List.of(new Address("coordinator", 1), new Address("coordinator", 2));
   private static final CheckpointPolicy EACH_BATCH =
       new CheckpointPolicy(2 << 10, Duration.ofMillis(20));
-  private static final String HEIR = "heir"; private static final long HEAP_BYTES = 64 << 20;
+  private static final String HEIR = "heir";
+  private static final long HEAP_BYTES = 64 << 20;
   private static final int BATCH_ROWS = 512;
 
   /** So that reads wait for storage, as an heir's first ones do. */
@@ -92,7 +93,8 @@ public final class Rehearsal {
     requests.awaitLive(doomed);
     requests.create(script.shards());
     requests.add(BATCH_ROWS, Long.BYTES);
-    client.admin().run(flushTable(doomed)); restAfter(() -> List.of(doomed, HEIR).forEach(requests::reshape));
+    client.admin().run(flushTable(doomed));
+    restAfter(() -> List.of(doomed, HEIR).forEach(requests::reshape));
     write(requests, script);
     suspectLastServer();
     servers.removeLast().close();

@@ -1,17 +1,16 @@
 package io.refloat.cli.rehearsal;
 
-import io.refloat.client.OperationRequest;
 import static io.refloat.client.OperationRequest.createTable;
-import static io.refloat.client.OperationRequest.splitShard;
+import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.mergeShards;
 import static io.refloat.client.OperationRequest.moveShard;
-
-import static io.refloat.client.OperationRequest.evenHexSplits;
+import static io.refloat.client.OperationRequest.splitShard;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
 import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
@@ -90,9 +89,14 @@ public final class SampleRequests {
   /** Splits the first shard, merges it again and moves it, each while its rows are in use. */
   public void reshape(String target) {
     List<OperationRequest> operations =
-        List.of(splitShard(table.name(), key(0).concat(COLUMN)), mergeShards(table.name(), key(0)), moveShard(table.name(), key(0), target));
+        List.of(
+            splitShard(table.name(), key(0).concat(COLUMN)),
+            mergeShards(table.name(), key(0)),
+            moveShard(table.name(), key(0), target));
     for (OperationRequest operation : operations) {
-      var done = CompletableFuture.runAsync(() -> client.admin().run(operation), it -> environment.start("operation", it));
+      var done =
+          CompletableFuture.runAsync(
+              () -> client.admin().run(operation), it -> environment.start("operation", it));
       while (!done.isDone()) {
         table.write(change(0, Long.BYTES));
         table.getAsync(key(0), Cells.NEWEST).join();
