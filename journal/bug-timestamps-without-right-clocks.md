@@ -68,9 +68,13 @@ A timestamp in the future counts as of its put here: such a cell lasts its whole
 A request that was held up looks the same, so the refusal is one that clients retry, each time with a new reading of their clock. We looked for neighbours and found three:
 
 - **A gateway** showed its own clock, which is likely to be wrong with the cluster's. Google's Java client stamps its cells and says when each attempt began, so the gateway now passes that clock on. Its caller is told `UNAVAILABLE` at once, with the reason.
-- **A limit that is given later** would have expired young cells that were put while there was none. So the client compares the cluster's time with its own before it lowers an age. If it is behind, it scans the family for such a cell, and refuses if it finds one or runs out of time (`AgeLimitCheck`).
-  We first refused without looking, and `ColdStartRun` failed: cells that servers stamped are in no danger, and their limits must stay alterable. Bigtable's admin calls show no clock, so there it is the gateway's.
+- **A limit that is given later** would have expired young cells that were put while there was none. So the client compares the cluster's time with its own before it lowers an age. If it is behind, it refuses (`AgeLimitCheck`).
+  At first it scanned the family, and refused only if it found such a cell. An independent reader then put one while the alteration waited for its lock (`aCellThatIsPutWhileALimitWaitsForItsTurnIsRefusedOrLasts`).
+  Cells that servers stamped are in no danger, and `Admin.trustingClusterTime` is for whoever knows that there are no others. Bigtable's admin calls show no clock, so there it is the gateway's.
 - The lag was worked out when a call arrived, before a server that had just woken had caught up. It is now worked out under the shard's lock.
+
+**Two narrow cases of a first limit are left, and they do have a cure, which is not built.** The operator's clock may be ahead with the cluster's while the writers' are right. Or the time may step between an alteration's submission and its end.
+Young cells then go at once, though `undo` brings them back for a day. A shard could store when it last took a timestamp from a client that was behind, and by how much, and apply a new limit that much later. That needs a new stored form.
 
 The price is that one client or gateway whose clock is over 10 s slow gets errors, where it got cells that lived that much less. A gateway's slow clock does not matter to callers that show their own.
 

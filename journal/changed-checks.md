@@ -255,3 +255,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The shard's `ModelTest`, `PushdownTest`, the drills' model | No filters on keys or values | Draw them, and `getAll` | Not yet judged independently. The first two draw other cases from the same seeds. In the drills a third of the reads are narrowed, by a generator of their own, and those without values are checked only by timestamps and counts |
 | `ByteRegexTest` | In the gateway; a dot missed a newline | In `filter`; it does so after `(?-s)`, which gateways put first | Not yet judged independently. The same cases otherwise |
 | The planted bugs `wide-row-torn` and `tombstone-cuts-row` | | The same lines, among new neighbours | They apply, and were not run again |
+| `ColdStartRun` and `AnyClocksRun` | Lowered limits on age while most clocks were ahead | Do so through `Admin.trustingClusterTime`, since that is now refused by default (C4) | Not yet judged independently. The same alterations are made, and the same checks follow |

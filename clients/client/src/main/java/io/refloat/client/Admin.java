@@ -84,6 +84,15 @@ public final class Admin {
   }
 
   /**
+   * The same, but it lowers a limit on age even while this machine's clock is over 10 s behind the
+   * cluster's time. That is safe only if the cluster is right, or servers pick all the timestamps.
+   */
+  public Admin trustingClusterTime() {
+    var none = new AgeLimitCheck(environment, Long.MAX_VALUE);
+    return new Admin(coordinator, environment, callbacks, timeout, none);
+  }
+
+  /**
    * Submits an operation and waits until it has completed, or throws {@code ROLLED_BACK}. If only
    * the wait fails, the effect is unknown, and the message names the operation.
    */

@@ -17,11 +17,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Refuses to lower a limit on age over cells that it would expire early. Those are the ones that
- * clients stamped, if the cluster's time is ahead of their clocks, for which this client's stands.
- * See journal/bug-timestamps-without-right-clocks.md.
+ * Refuses to lower a limit on age while the cluster's time is ahead of this client's clock. Cells
+ * that clients have stamped, or stamp before the limit is in force, would expire early. See
+ * journal/bug-timestamps-without-right-clocks.md.
  */
-record AgeLimitCheck(Function<String, Table> tables, Environment environment, Duration timeout) {
+record AgeLimitCheck(Environment environment, long mostLagMicros) {
   /** Fails with {@code INVALID} if the operation must not be submitted. */
   CompletableFuture<?> of(
       SubmitRequest request, Supplier<CompletableFuture<ListTablesReply>> list) {
@@ -29,10 +29,7 @@ record AgeLimitCheck(Function<String, Table> tables, Environment environment, Du
     if (ages.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    return list.get()
-        .thenAcceptAsync(
-            cluster -> check(request.getTable(), ages, cluster),
-            work -> environment.start("check-ages", work));
+    return list.get().thenAccept(cluster -> check(request.getTable(), ages, cluster));
   }
 
   private static Map<String, Long> agesIn(AlterTable alter) {
@@ -45,15 +42,14 @@ record AgeLimitCheck(Function<String, Table> tables, Environment environment, Du
 
   private void check(String table, Map<String, Long> ages, ListTablesReply cluster) {
     long lag = cluster.getTimeMicros() - environment.wallMicros();
-    if (lag <= MOST_SKEW_MICROS) {
+    if (lag <= mostLagMicros) {
       return;
     }
     for (TableSummary summary : cluster.getTablesList()) {
       for (FamilySchema family : summary.getSchema().getFamiliesList()) {
         Long age = summary.getSchema().getName().equals(table) ? ages.get(family.getName()) : null;
         if (age != null
-            && (family.getMaxAgeMicros() == 0 || age < family.getMaxAgeMicros())
-            && mayHaveYoungCellsOfClients(table, family.getName(), age)) {
+            && (family.getMaxAgeMicros() == 0 || age < family.getMaxAgeMicros())) {
           throw RefloatException.invalid(
               ("the limit could expire cells of family '%s' early, because this client's clock is"
                       + " %d s behind the cluster's time; set whichever clocks are wrong")
@@ -61,21 +57,5 @@ record AgeLimitCheck(Function<String, Table> tables, Environment environment, Du
         }
       }
     }
-  }
-
-  private boolean mayHaveYoungCellsOfClients(String table, String family, long ageMicros) {
-    var deadline = new Deadline(environment, environment.nanos() + timeout.toNanos());
-    Cells young =
-        Cells.NEWEST
-            .family(family)
-            .versions(Integer.MAX_VALUE)
-            .since(Math.max(environment.wallMicros() - ageMicros, 0))
-            .tellPicked();
-    for (Row row : tables.apply(table).scan(Scan.all().select(young).inPieces())) {
-      if (deadline.hasPassed() || !row.cells().stream().allMatch(Cell::picked)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

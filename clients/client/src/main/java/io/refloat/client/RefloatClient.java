@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.client.routing.Router;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
@@ -42,7 +43,7 @@ public final class RefloatClient implements AutoCloseable {
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
     this.callbacks = new CallbackThreads(environment);
     this.rows = router.transport();
-    var ageLimits = new AgeLimitCheck(this::table, environment, options.timeout());
+    var ageLimits = new AgeLimitCheck(environment, ClockLimits.MOST_SKEW_MICROS);
     this.admin = new Admin(coordinator, environment, callbacks, options.timeout(), ageLimits);
   }
 

@@ -122,7 +122,7 @@ final class AgeingRow {
 
   private void alter(Duration age) {
     var set = List.of(family("raised", age));
-    client.admin().run(OperationRequest.alterTable(TABLE, set, List.of()));
+    client.admin().trustingClusterTime().run(OperationRequest.alterTable(TABLE, set, List.of()));
   }
 
   private static Family family(String name, Duration age) {

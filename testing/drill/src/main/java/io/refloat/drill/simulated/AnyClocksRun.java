@@ -41,7 +41,7 @@ final class AnyClocksRun {
     driver = simulation.driver();
     random = simulation.random();
     machines = new Machines(simulation, random.nextInt(1, 6));
-    admin = machines.client.admin();
+    admin = machines.client.admin().trustingClusterTime();
     admin.run(OperationRequest.createTable(TABLE, family(Duration.ofSeconds(1)), List.of()));
     rows = new ExpiringRows(machines.client.table(TABLE), random);
   }

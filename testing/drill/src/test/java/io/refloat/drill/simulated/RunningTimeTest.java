@@ -685,6 +685,30 @@ class RunningTimeTest {
         });
   }
 
+  @Test
+  void aCellThatIsPutWhileALimitWaitsForItsTurnIsRefusedOrLasts() {
+    run(
+        1,
+        Duration.ZERO,
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofMinutes(5));
+          var admin = cluster.machines.client.admin();
+          admin.submit(OperationRequest.holdTable("t").withDeadline(ofSeconds(10)));
+          cluster.sleep(ofSeconds(1));
+          try {
+            admin.submit(OperationRequest.alterTable("t", Cluster.family(ofMinutes(3)), List.of()));
+            cluster.putAged("r", Duration.ZERO);
+          } catch (RefloatException e) {
+            assertThat(e).hasMessageContaining("s behind the cluster's time");
+            return;
+          }
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(cluster.has("r")).as("after 20 s of 180").isTrue();
+        });
+  }
+
   /** Its timestamp comes from a clock that no node or client has, such as a sensor's. */
   @Test
   @KnownBug(id = "C4", failsWith = "to be true but was false")
