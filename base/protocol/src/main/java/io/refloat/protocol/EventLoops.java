@@ -17,11 +17,28 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 
 /**
- * Network threads apart from the one set that gRPC would use for everything. Each set is made on
+ * The network's threads. Each set is made on
  * first use, and shared by the process.
  */
 final class EventLoops {
   private EventLoops() {}
+
+  private static IoHandlerFactory handlers() {
+    return PollingIoHandler.around(
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** For every connection that has none of the others. */
+  static final class Common {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(new DefaultThreadFactory("common-loop", true), handlers());
+
+    /** Only accepts connections. */
+    static final EventLoopGroup ACCEPTOR =
+        new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("acceptor", true), handlers());
+
+    private Common() {}
+  }
 
   /** Loops on which clients' requests arrive. */
   static final class Serving extends MultiThreadIoEventLoopGroup {
@@ -30,8 +47,7 @@ final class EventLoops {
 
     private Serving(String name) {
       super(
-          new DefaultThreadFactory(name, true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+new DefaultThreadFactory(name, true), handlers());
     }
   }
 
@@ -62,7 +78,7 @@ final class EventLoops {
   static final class Callers {
     static final EventLoopGroup GROUP =
         new MultiThreadIoEventLoopGroup(
-            new DefaultThreadFactory("refloat-loop", true), EpollIoHandler.newFactory()) {
+            new DefaultThreadFactory("refloat-loop", true), handlers()) {
           @Override
           protected IoEventLoop newChild(Executor threads, IoHandlerFactory io, Object... rest) {
             return new CallerLoop(this, threads, io);

@@ -236,6 +236,9 @@ public final class GrpcNetwork implements Network {
   private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {
     NettyServerBuilder port =
         guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
+    port.bossEventLoopGroup(EventLoops.Common.ACCEPTOR)
+        .workerEventLoopGroup(EventLoops.Common.GROUP)
+        .channelType(EventLoops.Port.SOCKET);
     if (portHasOwnLoops) {
       port.bossEventLoopGroup(EventLoops.Arrivals.GROUP)
           .workerEventLoopGroup(EventLoops.Arrivals.GROUP)
@@ -309,6 +312,8 @@ public final class GrpcNetwork implements Network {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
     } else if (lendsLoops) {
       builder.eventLoopGroup(EventLoops.Callers.GROUP).channelType(EpollSocketChannel.class);
+    } else {
+      builder.eventLoopGroup(EventLoops.Common.GROUP).channelType(EventLoops.Serving.OUTGOING);
     }
     return open(builder, socket, peer);
   }
