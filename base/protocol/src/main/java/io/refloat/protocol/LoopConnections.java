@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import io.netty.channel.EventLoopGroup;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
@@ -13,8 +14,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Second connections to peers, each on a loop that serves clients. A request that needs a round
- * trip to such a peer stays on one thread from its arrival to its reply.
+ * Further connections to peers. A server has them on the loops that serve clients, so that a request
+ * that needs a round trip stays on one thread from its arrival to its reply. A busy client has them
+ * so that its reads are spread over several threads at both ends.
  *
  * <p>They are only a short cut. One is made in the background, is used once it stands, and is
  * dropped when it breaks or falls idle.
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param <P> what makes calls on a connection
  */
 final class LoopConnections<P> implements AutoCloseable {
-  private record Key(EventLoop loop, Address to) {}
+  private record Key(EventLoopGroup loops, int number, Address to) {}
 
   private final BiFunction<Address, EventLoop, ManagedChannel> open;
   private final Function<ManagedChannel, P> callerOn;
@@ -37,8 +39,20 @@ final class LoopConnections<P> implements AutoCloseable {
 
   /** Null unless the calling thread is such a loop, and has a connection that stands. */
   @Nullable P ofThisLoop(Address to) {
-    Key key = keyOfThisLoop(to);
-    if (key == null || closed) {
+    return ThreadExecutorMap.currentExecutor() instanceof EventLoop loop
+            && loop.parent() instanceof EventLoops.Serving
+        ? standing(new Key(loop, 0, to))
+        : null;
+  }
+
+  /** The one with that number, on any of those loops. Null unless it stands. */
+  @Nullable P numbered(int number, EventLoopGroup loops, Address to, boolean isWorthMaking) {
+    var key = new Key(loops, number, to);
+    return isWorthMaking || connections.containsKey(key) ? standing(key) : null;
+  }
+
+  private @Nullable P standing(Key key) {
+    if (closed) {
       return null;
     }
     Connection known = connections.get(key);
@@ -46,27 +60,21 @@ final class LoopConnections<P> implements AutoCloseable {
       return known.caller;
     }
     var made = new Connection(key);
-    connections.put(key, made);
-    Environment.system().start("connect-loop", made::connect);
+    if (connections.putIfAbsent(key, made) == null) {
+      Environment.system().start("connect-loop", made::connect);
+    }
     return null;
   }
 
-  /** For one that has fallen silent. */
-  void drop(P caller) {
-    connections.values().stream().filter(it -> caller.equals(it.caller)).forEach(Connection::end);
+  /** For a peer that has fallen silent on any connection. */
+  void dropAllTo(Address peer) {
+    connections.values().stream().filter(it -> peer.equals(it.key.to())).forEach(Connection::end);
   }
 
   @Override
   public void close() {
     closed = true;
     connections.values().forEach(Connection::end);
-  }
-
-  private static @Nullable Key keyOfThisLoop(Address to) {
-    return ThreadExecutorMap.currentExecutor() instanceof EventLoop loop
-            && loop.parent() instanceof EventLoops.Serving
-        ? new Key(loop, to)
-        : null;
   }
 
   private final class Connection {
@@ -79,7 +87,7 @@ final class LoopConnections<P> implements AutoCloseable {
     }
 
     void connect() {
-      ManagedChannel made = open.apply(key.to(), key.loop());
+      ManagedChannel made = open.apply(key.to(), key.loops().next());
       channel = made;
       made.notifyWhenStateChanged(made.getState(true), () -> follow(made));
     }
