@@ -20,6 +20,11 @@ final class Attempt {
   private final @Nullable ShardRoute route;
 
   Attempt(Request request, long shardId) {
+    this(request, shardId, request.route);
+  }
+
+  /** For a request that may not be listed with its route yet. */
+  Attempt(Request request, long shardId, @Nullable ShardRoute route) {
     this.request = request;
     this.number =
         request.body instanceof ScanRequest scan && scan.getFollowsShortPage()
@@ -27,11 +32,15 @@ final class Attempt {
             : request.number;
     this.shardId = shardId;
     this.stamp = request.stamp;
-    this.route = request.route;
+    this.route = route;
+  }
+
+  ShardRoute route() {
+    return Objects.requireNonNull(route);
   }
 
   long tableId() {
-    return Objects.requireNonNull(route).tableId;
+    return route().tableId;
   }
 
   SendQueue lane() {

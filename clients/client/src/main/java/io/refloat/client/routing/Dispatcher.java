@@ -80,6 +80,23 @@ final class Dispatcher {
     }
   }
 
+  /** Needs no turn. The reply is the caller's to deal with, or to have {@linkplain #adopt adopted}. */
+  CompletableFuture<RequestKind.Reply> sendUnlisted(RequestKind.Batch batch) {
+    RequestKind kind = batch.attempts().get(0).request.kind;
+    return Network.withoutThrowing(() -> kind.send(network, batch, clocks))
+        .thenApply(
+            reply -> {
+              takeNews(batch.server(), reply.progress());
+              return reply;
+            });
+  }
+
+  /** Called in a turn. */
+  void adopt(ServerBatcher.Call call, CompletableFuture<RequestKind.Reply> reply) {
+    call.attempts().forEach(attempt -> attempt.request.inFlight++);
+    turns.afterwards(() -> listen(new SentCall(call), () -> reply));
+  }
+
   /**
    * A call to a server that is down fails before it returns. Hearing of that here would send the
    * lane's next batch from deeper in the same stack, and so on through the whole backlog.
@@ -128,7 +145,7 @@ final class Dispatcher {
   }
 
   /** What any reply says of its server and cluster. Needs no turn. */
-  void takeNews(Address server, Progress progress) {
+  private void takeNews(Address server, Progress progress) {
     if (progress.getIsAlone()) {
       comparisons.beginWith(server);
     }

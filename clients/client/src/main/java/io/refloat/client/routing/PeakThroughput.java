@@ -35,6 +35,14 @@ final class PeakThroughput {
     mostAnswered = Math.max(mostAnswered, ++answered);
   }
 
+  /** Notes so many requests, all of which were answered at once. */
+  void borne(int requests, long nowNanos, long windowNanos) {
+    for (int i = 0; i < requests; i++) {
+      var unused = offerExceeds(nowNanos, windowNanos);
+      answered();
+    }
+  }
+
   /** Waiting has not helped, so what the table once did says nothing any more. */
   void timedOut() {
     mostAnswered = answered;

@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.Address;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
@@ -44,6 +45,7 @@ public final class Router implements AutoCloseable {
   private final MapWatches watches;
   private final ClockComparisons clocks;
   private final Dispatcher dispatcher;
+  private final DirectReads directReads;
   private final Environment environment;
   private final Duration timeout;
   private final long windowNanos;
@@ -73,6 +75,7 @@ public final class Router implements AutoCloseable {
     this.watches = new MapWatches(coordinator, environment, clocks);
     this.dispatcher =
         new Dispatcher(network, environment, turns, links, clocks, new CallListener());
+    this.directReads = new DirectReads(new DirectBooks(), environment, TICK);
     this.environment = environment;
     this.timeout = timeout;
     this.windowNanos = timeout.toNanos() / OverloadDetector.WINDOWS_PER_TIMEOUT;
@@ -88,6 +91,7 @@ public final class Router implements AutoCloseable {
     turns.take(
         () -> {
           closed = true;
+          directReads.close();
           clocks.close();
           for (Request each = outstanding.oldest(); each != null; each = outstanding.oldest()) {
             giveUp(each, Reason.CLOSED, "the client was closed");
@@ -114,6 +118,9 @@ public final class Router implements AutoCloseable {
     for (Request request : requests) {
       request.foreseen = map == null ? null : map.foresee(request.row);
       bytes += request.bytes;
+    }
+    if (requests.size() == 1 && directReads.trySend(requests.get(0))) {
+      return;
     }
     turns.takeOrLeave(
         bytes,
@@ -172,7 +179,7 @@ public final class Router implements AutoCloseable {
 
   private PeakThroughput loadOf(Request request) {
     ShardMap map = maps.get(request.table);
-    return map == null ? new PeakThroughput() : map.loadOf(request);
+    return map == null ? new PeakThroughput() : map.loadOf(request.laneKey);
   }
 
   /** Lists a request with its shard and, unless it is already on its way there, sends it. */
@@ -474,6 +481,57 @@ public final class Router implements AutoCloseable {
     private void noLongerInFlight(Request request) {
       request.inFlight--;
       failIfAbandoned(request);
+    }
+  }
+
+  private final class DirectBooks implements DirectReads.Books {
+    @Override
+    public void inTurn(Runnable event) {
+      turns.take(event);
+    }
+
+    @Override
+    public CompletableFuture<RequestKind.Reply> send(Address server, List<Attempt> attempts) {
+      return dispatcher.sendUnlisted(
+          new RequestKind.Batch(server, 0, 0, 0, 0, 0, environment.nanos(), timeout, attempts));
+    }
+
+    @Override
+    public void admit(Request request) {
+      Router.this.admit(request, environment.nanos());
+    }
+
+    @Override
+    public void adopt(
+        Address server, List<Attempt> attempts, CompletableFuture<RequestKind.Reply> reply) {
+      long now = environment.nanos();
+      dispatcher.adopt(links.adopt(server, attempts, now), reply);
+      for (Attempt attempt : attempts) {
+        Request request = attempt.request;
+        outstanding.add(request, now);
+        attempt.route().add(request);
+        request.attempt = attempt;
+        request.inDoubt++;
+        if (closed) {
+          giveUp(request, Reason.CLOSED, "the client was closed");
+        } else if (attempt.route().isReplaced()) {
+          route(request);
+        }
+      }
+    }
+
+    @Override
+    public void countAnswered(SendQueue.Key lane, int requests) {
+      ShardMap map = maps.get(lane.table());
+      if (map != null) {
+        map.loadOf(lane).borne(requests, environment.nanos(), windowNanos);
+      }
+    }
+
+    @Override
+    public boolean isHeldUp(Address server, SendQueue.Key lane) {
+      long now = environment.nanos();
+      return links.isHeldUp(server, lane, now - TICK.toNanos(), now);
     }
   }
 

@@ -128,6 +128,24 @@ final class SendQueue {
     return bytes;
   }
 
+  /** Counts a call that was made past this queue. */
+  void adopt(List<Attempt> call, long nowNanos) {
+    for (Attempt attempt : call) {
+      attempt.lane = this;
+      unanswered++;
+      unansweredBytes += attempt.request.bytes;
+    }
+    calls++;
+    lastSentNanos = nowNanos;
+  }
+
+  /** Whether the server wants no more, or a request has been queued since that moment. */
+  boolean isHeldUp(long sinceNanos, long nowNanos) {
+    return (heldBack && nowNanos - heldBackUntilNanos < 0)
+        || !hasRoom()
+        || (!queue.isEmpty() && queue.element().request.admittedNanos - sinceNanos <= 0);
+  }
+
   private boolean hasRoom() {
     return unansweredBytes < creditBytes;
   }

@@ -49,6 +49,11 @@ final class ServerBatcher {
     return lanes.computeIfAbsent(request.laneKey, SendQueue::new);
   }
 
+  boolean isHeldUp(SendQueue.Key key, long sinceNanos, long nowNanos) {
+    SendQueue lane = lanes.get(key);
+    return lane != null && lane.isHeldUp(sinceNanos, nowNanos);
+  }
+
   /**
    * Notes a new request, and returns how long it would wait if the server is overloaded. When that
    * is for want of processors, a table's lanes all share the longest wait. Otherwise its few scans

@@ -44,6 +44,20 @@ final class ServerBatchers {
         : Duration.ZERO;
   }
 
+  /** Counts a call that was made past the lanes, all of whose attempts belong in one. */
+  ServerBatcher.Call adopt(Address server, List<Attempt> attempts, long nowNanos) {
+    ServerBatcher link = byServer.computeIfAbsent(server, ServerBatcher::new);
+    SendQueue lane = link.laneFor(attempts.get(0).request);
+    lane.adopt(attempts, nowNanos);
+    return new ServerBatcher.Call(link, lane.key.kind(), List.of(lane), attempts);
+  }
+
+  /** As {@link SendQueue#isHeldUp}. */
+  boolean isHeldUp(Address server, SendQueue.Key lane, long sinceNanos, long nowNanos) {
+    ServerBatcher link = byServer.get(server);
+    return link != null && link.isHeldUp(lane, sinceNanos, nowNanos);
+  }
+
   /** A reply, or its loss, may have made room in the lanes of {@code call}. */
   void heardOf(ServerBatcher.Call call) {
     withNews.add(call.link());

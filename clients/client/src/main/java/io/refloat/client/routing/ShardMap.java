@@ -48,8 +48,8 @@ final class ShardMap {
   }
 
   /** Only in the router's turns. */
-  PeakThroughput loadOf(Request request) {
-    return loads.computeIfAbsent(request.laneKey, key -> new PeakThroughput());
+  PeakThroughput loadOf(SendQueue.Key lane) {
+    return loads.computeIfAbsent(lane, key -> new PeakThroughput());
   }
 
   @Nullable ShardRoute routeFor(byte[] row) {

@@ -25,10 +25,10 @@ final class ShardRoute {
   long lowestStamp;
 
   private final RequestList requests = new RequestList();
-  private boolean replaced;
+  private volatile boolean replaced;
 
   /** Why the shard is thought not to serve, or null if it is thought to. */
-  private @Nullable String away;
+  private volatile @Nullable String away;
 
   private @Nullable Request scout;
 
@@ -64,6 +64,11 @@ final class ShardRoute {
 
   boolean follows(ShardRoute other) {
     return start.length > 0 && Arrays.equals(start, other.end);
+  }
+
+  /** May be called without the router's lock. */
+  boolean seemsToServe() {
+    return !replaced && away == null;
   }
 
   boolean isReplaced() {

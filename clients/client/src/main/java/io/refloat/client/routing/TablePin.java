@@ -8,7 +8,7 @@ import io.refloat.protocol.data.ScanReply;
 /**
  * The table and families to which the requests of one piece of work keep. They are taken from its
  * first answer, since this client's map may still show a table that was dropped before it began.
- * Changed only under the router's lock.
+ * Safe to use from any thread.
  */
 final class TablePin {
   private volatile long tableId;
@@ -35,14 +35,17 @@ final class TablePin {
 
   /** Takes in an answer, unless it comes from another table than an earlier one did. */
   boolean accept(long table, Message answer) {
-    if (!allows(table)) {
-      return false;
-    }
     if (familySet == 0) {
+      pinTo(table, answer);
+    }
+    return allows(table);
+  }
+
+  private synchronized void pinTo(long table, Message answer) {
+    if (familySet == 0 && allows(table)) {
       tableId = table;
       familySet = familySetIn(answer);
     }
-    return true;
   }
 
   private static long familySetIn(Message answer) {
