@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Attributes;
@@ -37,8 +38,12 @@ final class CallFrames extends Http2FrameListenerDecorator {
   private static final byte TYPE = (byte) 0xf7;
 
   private static final Http2Flags NO_FLAGS = new Http2Flags();
+  private static final Http2Flags GOES_ON = new Http2Flags((short) 1);
   private static final int PREFIX_BYTES = 2 * Long.BYTES;
   static final int MOST_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE - PREFIX_BYTES;
+
+  /** An answer may take a few frames in a row, as a block of a file does. */
+  static final int MOST_BYTES_OF_AN_ANSWER = 4 * MOST_BYTES;
 
   /** Of frames that other threads have left for the connection's own. */
   private static final int MOST_QUEUED_BYTES = 256 << 10;
@@ -52,12 +57,14 @@ final class CallFrames extends Http2FrameListenerDecorator {
   private final Channel channel;
   private final GrpcHttp2ConnectionHandler http2;
   private final Map<Long, Receiver> streams;
+  private final boolean serves;
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final Runnable flush = this::flush;
 
   // Used only on the connection's thread.
   private @Nullable ChannelHandlerContext context;
   private boolean isFlushDue;
+  private ByteString begun = ByteString.EMPTY;
 
   private CallFrames(
       Channel channel, GrpcHttp2ConnectionHandler http2, Map<Long, Receiver> streams) {
@@ -65,6 +72,7 @@ final class CallFrames extends Http2FrameListenerDecorator {
     this.channel = channel;
     this.http2 = http2;
     this.streams = streams;
+    serves = http2.connection().isServer();
   }
 
   /** Puts {@link #OF_CONNECTION} among the attributes of a connection that has yet to begin. */
@@ -93,7 +101,7 @@ final class CallFrames extends Http2FrameListenerDecorator {
 
   /** False, with nothing sent, if the message is large or the connection has a backlog. */
   boolean trySend(long token, long number, ByteString message) {
-    if (message.size() > MOST_BYTES || !channel.isWritable()) {
+    if (message.size() > (serves ? MOST_BYTES_OF_AN_ANSWER : MOST_BYTES) || !channel.isWritable()) {
       return false;
     }
     if (channel.eventLoop().inEventLoop()) {
@@ -125,10 +133,12 @@ final class CallFrames extends Http2FrameListenerDecorator {
       return;
     }
     Receiver receiver = streams.get(payload.readLong());
-    if (receiver != null) {
-      long number = payload.readLong();
-      receiver.onFrame(
-          this, number, UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload)));
+    long number = payload.readLong();
+    ByteString message = begun.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload)));
+    boolean goesOn = !serves && flags.equals(GOES_ON);
+    begun = goesOn ? message : ByteString.EMPTY;
+    if (receiver != null && !goesOn) {
+      receiver.onFrame(this, number, message);
     }
   }
 
@@ -137,23 +147,32 @@ final class CallFrames extends Http2FrameListenerDecorator {
     if (context == null) {
       return; // the connection has closed, and its streams with it
     }
-    int length = PREFIX_BYTES + message.size();
-    ByteBuf frame;
     try {
-      frame = context.alloc().ioBuffer(Http2CodecUtil.FRAME_HEADER_LENGTH + length);
+      context.write(framesOf(token, number, ByteViews.of(message)));
     } catch (OutOfMemoryError e) {
       afterSending(() -> Connections.cut(channel));
       return;
     }
-    Http2CodecUtil.writeFrameHeader(frame, length, TYPE, NO_FLAGS, 0);
-    frame.writeLong(token).writeLong(number).writeBytes(ByteViews.of(message));
-    context.write(frame);
     if (channel.bytesBeforeUnwritable() <= 2 * MOST_BYTES) {
       context.flush();
     } else if (!isFlushDue) {
       isFlushDue = true;
       afterSending(flush);
     }
+  }
+
+  private ByteBuf framesOf(long token, long number, ByteBuffer message) {
+    int end = message.limit();
+    int overhead = Http2CodecUtil.FRAME_HEADER_LENGTH + PREFIX_BYTES;
+    int bytes = message.remaining();
+    ByteBuf frames = channel.alloc().ioBuffer(bytes + overhead * (bytes / MOST_BYTES + 1));
+    do {
+      message.limit(Math.min(message.position() + MOST_BYTES, end));
+      Http2Flags flags = message.limit() < end ? GOES_ON : NO_FLAGS;
+      Http2CodecUtil.writeFrameHeader(frames, PREFIX_BYTES + message.remaining(), TYPE, flags, 0);
+      frames.writeLong(token).writeLong(number).writeBytes(message);
+    } while (message.limit() < end);
+    return frames;
   }
 
   private void flush() {

@@ -46,12 +46,12 @@ class CallFramesTest {
   void aSmallAnswerComesAsAFrameAndALargeOneOrARefusalOnTheStream() {
     try (var caller = new RawCaller()) {
       caller.stream.request(Integer.MAX_VALUE);
-      caller.send(1, requestFor(100).toByteString());
-      caller.send(2, requestFor(CallFrames.MOST_BYTES).toByteString());
+      caller.send(1, requestFor(40_000).toByteString());
+      caller.send(2, requestFor(CallFrames.MOST_BYTES_OF_AN_ANSWER).toByteString());
       caller.send(3, ByteString.copyFromUtf8("no message"));
 
       await().atMost(LONG).until(() -> caller.asFrames.size() + caller.onStream.size() == 3);
-      assertThat(caller.asFrames).containsOnly(Map.entry(1L, replyOf(100).toByteString()));
+      assertThat(caller.asFrames).containsOnly(Map.entry(1L, replyOf(40_000).toByteString()));
       assertThat(caller.onStream)
           .containsOnly(Map.entry(2L, 0), Map.entry(3L, Status.Code.INVALID_ARGUMENT.value()));
     }

@@ -1,5 +1,6 @@
 package io.refloat.server.rpc;
 
+import io.refloat.shard.file.ReadScope;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
@@ -135,12 +136,20 @@ final class PendingCall<A, R> {
 
   private CompletableFuture<R> nextPart() {
     var reply = new TrackedReply<R>();
+    boolean isBrief;
     synchronized (this) {
+      isBrief =
+          readyBytes <= ReadScope.MOST_BRIEF_BYTES / 2
+              && operations.count() <= RowOperations.MOST_IN_A_SMALL_CALL;
       asked = reply;
       cancelAlarm();
     }
     endWithTheCallerOf(reply);
-    environment.start("next part", () -> sendIfDue(false));
+    if (isBrief) {
+      sendIfDue(false);
+    } else {
+      environment.start("next part", () -> sendIfDue(false));
+    }
     return reply;
   }
 
