@@ -16,7 +16,8 @@ final class SharedRounds {
   private final Executor pace;
 
   // Guarded by this.
-  private boolean underWay;
+  private int underWay;
+ static final int XO = Integer.getInteger("x.order", 1), XP = Integer.getInteger("x.pipe", 1); int most = 1; boolean due;
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
   /** The question must neither block nor fail. */
@@ -36,10 +37,10 @@ final class SharedRounds {
     var answer = new CompletableFuture<Boolean>();
     synchronized (this) {
       waiting.add(answer);
-      if (underWay) {
+      if (underWay == most || due) {
         return answer;
       }
-      underWay = true;
+      underWay++; due = true;
     }
     afterTurn.execute(this::beginNext);
     return answer;
@@ -47,8 +48,9 @@ final class SharedRounds {
 
   private void beginNext() {
     synchronized (this) {
-      underWay = !waiting.isEmpty();
-      if (!underWay) {
+      due = false;
+      if (waiting.isEmpty()) {
+        underWay--;
         return;
       }
     }
@@ -65,8 +67,9 @@ final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              beginNext();
+              if (XO == 0) beginNext();
               round.forEach(answer -> answer.complete(yes));
+              if (XO == 1) afterTurn.execute(this::beginNext);
             });
   }
 }
