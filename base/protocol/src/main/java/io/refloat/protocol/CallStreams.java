@@ -65,13 +65,6 @@ final class CallStreams {
     return AWAITED.contains(method.getFullMethodName());
   }
 
-  private static final int XS = Integer.getInteger("x.sconns", 3), XG = Integer.getInteger("x.gconns", 1); //X
-
-  /** Over how many connections to one peer its calls may be spread. */
-  static int mostConnections(MethodDescriptor<?, ?> method) {
-    return method.equals(DataGrpc.getScanMethod()) ? XS : method.equals(DataGrpc.getReadMethod()) ? XG : 1;
-  }
-
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */
   static MethodDescriptor<Asked, Answered> twinOf(MethodDescriptor<?, ?> method) {
     return MethodDescriptor.newBuilder(

@@ -27,9 +27,6 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
    */
   private static final int LEEWAY = 2;
 
-  /** In the seconds that it lasts. That is more than the burst which follows a recovery. */
-  private static final int CALLS_OF_A_BUSY_STREAM = 4_096;
-
   private final ClientCall<Asked, Answered> call;
   private final Deadline deadline;
   private final long token = Environment.system().random().nextLong();
@@ -95,14 +92,6 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
       call.sendMessage(Asked.newBuilder().setNumber(asked).setRequest(request).build());
     }
     return reply;
-  }
-
-  int unanswered() {
-    return unanswered.size();
-  }
-
-  synchronized boolean isBusy() {
-    return asked >= CALLS_OF_A_BUSY_STREAM;
   }
 
   /** Takes no more calls, and ends once those that it has are answered. Called at most once. */

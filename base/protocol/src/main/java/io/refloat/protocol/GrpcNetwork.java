@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import io.netty.channel.EventLoopGroup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
@@ -101,7 +100,6 @@ public final class GrpcNetwork implements Network {
     this.tls = tls;
     this.metrics = metrics;
     paths = new PeerPaths(this::openChannel, Timeouts.DEFAULT, metrics);
-    paths.onChange(loopConnections::dropAllTo);
   }
 
   /** The channel to a peer, for streams. */
@@ -138,7 +136,8 @@ public final class GrpcNetwork implements Network {
 
   private CompletableFuture<ByteString> ask(
       Address to, MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
-    PeerCalls near = furtherConnection(to, method);
+    boolean mayBeNear = CallStreams.mayUseClientsLoops(method) && !paths.isRelayed(to);
+    PeerCalls near = mayBeNear ? loopConnections.ofThisLoop(to) : null;
     if (near == null) {
       return peer(to).ask(method, request, timeout);
     }
@@ -147,34 +146,9 @@ public final class GrpcNetwork implements Network {
             (reply, failure) -> {
               if (failure != null
                   && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-                loopConnections.dropAllTo(to);
+                loopConnections.drop(near);
               }
             });
-  }
-
-  /** Null for the first connection, which is the one that finds a way through a partition. */
-  private @Nullable PeerCalls furtherConnection(Address to, MethodDescriptor<?, ?> method) {
-    if (CallStreams.mayUseClientsLoops(method)) {
-      return paths.isRelayed(to) ? null : loopConnections.ofThisLoop(to);
-    }
-    return CallStreams.mostConnections(method) > 1 ? leastBusyConnection(to, method) : null;
-  }
-
-  private @Nullable PeerCalls leastBusyConnection(Address to, MethodDescriptor<?, ?> method) {
-    PeerCalls best = null;
-    int least = peer(to).unanswered(method);
-    for (int number = 1; least > 0 && number < CallStreams.mostConnections(method) && !paths.isRelayed(to); number++) {
-      EventLoopGroup loops = lendsLoops ? EventLoops.Callers.GROUP : EventLoops.Common.GROUP;
-      PeerCalls other = loopConnections.numbered(number, loops, to, peer(to).isBusyWith(method));
-      if (other == null) {
-        break;
-      }
-      if (other.unanswered(method) < least) {
-        best = other;
-        least = other.unanswered(method);
-      }
-    }
-    return best;
   }
 
   @Override

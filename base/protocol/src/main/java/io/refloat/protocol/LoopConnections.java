@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import io.netty.channel.EventLoopGroup;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
@@ -14,9 +13,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Further connections to peers. A server has them on the loops that serve clients, so that a request
- * that needs a round trip stays on one thread from its arrival to its reply. A busy client has them
- * so that its reads are spread over several threads at both ends.
+ * Second connections to peers, each on a loop that serves clients. A request that needs a round
+ * trip to such a peer stays on one thread from its arrival to its reply.
  *
  * <p>They are only a short cut. One is made in the background, is used once it stands, and is
  * dropped when it breaks or falls idle.
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param <P> what makes calls on a connection
  */
 final class LoopConnections<P> implements AutoCloseable {
-  private record Key(EventLoopGroup loops, int number, Address to) {}
+  private record Key(EventLoop loop, Address to) {}
 
   private final BiFunction<Address, EventLoop, ManagedChannel> open;
   private final Function<ManagedChannel, P> callerOn;
@@ -39,20 +37,8 @@ final class LoopConnections<P> implements AutoCloseable {
 
   /** Null unless the calling thread is such a loop, and has a connection that stands. */
   @Nullable P ofThisLoop(Address to) {
-    return ThreadExecutorMap.currentExecutor() instanceof EventLoop loop
-            && loop.parent() instanceof EventLoops.Serving
-        ? standing(new Key(loop, 0, to))
-        : null;
-  }
-
-  /** The one with that number, on any of those loops. Null unless it stands. */
-  @Nullable P numbered(int number, EventLoopGroup loops, Address to, boolean isWorthMaking) {
-    var key = new Key(loops, number, to);
-    return isWorthMaking || connections.containsKey(key) ? standing(key) : null;
-  }
-
-  private @Nullable P standing(Key key) {
-    if (closed) {
+    Key key = keyOfThisLoop(to);
+    if (key == null || closed) {
       return null;
     }
     Connection known = connections.get(key);
@@ -60,21 +46,27 @@ final class LoopConnections<P> implements AutoCloseable {
       return known.caller;
     }
     var made = new Connection(key);
-    if (connections.putIfAbsent(key, made) == null) {
-      Environment.system().start("connect-loop", made::connect);
-    }
+    connections.put(key, made);
+    Environment.system().start("connect-loop", made::connect);
     return null;
   }
 
-  /** For a peer that has fallen silent on any connection. */
-  void dropAllTo(Address peer) {
-    connections.values().stream().filter(it -> peer.equals(it.key.to())).forEach(Connection::end);
+  /** For one that has fallen silent. */
+  void drop(P caller) {
+    connections.values().stream().filter(it -> caller.equals(it.caller)).forEach(Connection::end);
   }
 
   @Override
   public void close() {
     closed = true;
     connections.values().forEach(Connection::end);
+  }
+
+  private static @Nullable Key keyOfThisLoop(Address to) {
+    return ThreadExecutorMap.currentExecutor() instanceof EventLoop loop
+            && loop.parent() instanceof EventLoops.Serving
+        ? new Key(loop, to)
+        : null;
   }
 
   private final class Connection {
@@ -87,7 +79,7 @@ final class LoopConnections<P> implements AutoCloseable {
     }
 
     void connect() {
-      ManagedChannel made = open.apply(key.to(), key.loops().next());
+      ManagedChannel made = open.apply(key.to(), key.loop());
       channel = made;
       made.notifyWhenStateChanged(made.getState(true), () -> follow(made));
     }

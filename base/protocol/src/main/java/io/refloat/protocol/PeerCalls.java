@@ -46,17 +46,6 @@ final class PeerCalls {
     return reply == null ? askOnNewStream(method, request, timeout) : reply;
   }
 
-  /** The calls of that method on its present stream. */
-  int unanswered(MethodDescriptor<?, ?> method) {
-    ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
-    return current == null ? 0 : current.unanswered();
-  }
-
-  boolean isBusyWith(MethodDescriptor<?, ?> method) {
-    ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
-    return current != null && current.isBusy();
-  }
-
   private CompletableFuture<ByteString> askOnNewStream(
       MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
     Deadline deadline = ClientCallMux.deadlineFor(timeout);

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A request failed, and the client has stopped retrying it. */
 public class RefloatException extends RuntimeException {
-  static final long XS = 1000L * Integer.getInteger("x.cspin", 0);
   /** What went wrong. */
   public enum Code {
     /** The request is at fault, and the message says how. */
@@ -167,7 +166,6 @@ public class RefloatException extends RuntimeException {
 
   static <T> T await(CompletableFuture<T> answer, boolean changes) {
     try {
-      for (long s = System.nanoTime(); XS > 0 && !answer.isDone() && System.nanoTime() - s < XS; ) Thread.yield();
       return answer.get();
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);

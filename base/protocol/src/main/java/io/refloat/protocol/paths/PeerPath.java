@@ -312,7 +312,7 @@ final class PeerPath extends Channel {
     silentTicks = 0;
     pingedAtTicks = 0;
     searchedAtTicks = 0;
-    paths.noteChange(address);
+    paths.changes.increment();
     return true;
   }
 

@@ -45,7 +45,7 @@ public final class PeerPaths implements AutoCloseable {
   final ChannelFactory channels;
   final Timeouts timeouts;
   final Environment environment = Environment.system();
-  private final Metrics.Counter changes;
+  final Metrics.Counter changes;
 
   private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
   private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
@@ -54,7 +54,6 @@ public final class PeerPaths implements AutoCloseable {
   private final Metadata introduction = new Metadata();
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile boolean closed;
-  private volatile Consumer<Address> onChange = peer -> {};
 
   public PeerPaths(ChannelFactory channels, Timeouts timeouts, Metrics metrics) {
     this.channels = channels;
@@ -73,16 +72,6 @@ public final class PeerPaths implements AutoCloseable {
   /** The channel to a peer, which stays valid until this is closed. */
   public Channel to(Address peer) {
     return pathTo(peer);
-  }
-
-  /** {@code listener} is told of each peer whose connection is replaced, and must not block. */
-  public void onChange(Consumer<Address> listener) {
-    onChange = listener;
-  }
-
-  void noteChange(Address peer) {
-    changes.increment();
-    start("path-changed", () -> onChange.accept(peer));
   }
 
   /** What to run when something comes from the peer that its channel does not see. */

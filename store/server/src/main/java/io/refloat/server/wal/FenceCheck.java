@@ -42,7 +42,7 @@ final class FenceCheck {
     this.clocks = clocks;
     this.patience = patience;
     this.lifetime = lifetime;
-    this.rounds = new SharedRounds(this::ask, afterTurn); rounds.most = SharedRounds.XP;
+    this.rounds = new SharedRounds(this::ask, afterTurn);
   }
 
   /** True if no fence had finished at some moment after this call began. Never blocks. */

@@ -16,8 +16,7 @@ final class SharedRounds {
   private final Executor pace;
 
   // Guarded by this.
-  private int underWay;
- static final int XO = Integer.getInteger("x.order", 1), XP = Integer.getInteger("x.pipe", 1); int most = 1; boolean due;
+  private boolean underWay;
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
   /** The question must neither block nor fail. */
@@ -37,10 +36,10 @@ final class SharedRounds {
     var answer = new CompletableFuture<Boolean>();
     synchronized (this) {
       waiting.add(answer);
-      if (underWay == most || due) {
+      if (underWay) {
         return answer;
       }
-      underWay++; due = true;
+      underWay = true;
     }
     afterTurn.execute(this::beginNext);
     return answer;
@@ -48,9 +47,8 @@ final class SharedRounds {
 
   private void beginNext() {
     synchronized (this) {
-      due = false;
-      if (waiting.isEmpty()) {
-        underWay--;
+      underWay = !waiting.isEmpty();
+      if (!underWay) {
         return;
       }
     }
@@ -67,9 +65,8 @@ final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              if (XO == 0) beginNext();
+              beginNext();
               round.forEach(answer -> answer.complete(yes));
-              if (XO == 1) afterTurn.execute(this::beginNext);
             });
   }
 }
