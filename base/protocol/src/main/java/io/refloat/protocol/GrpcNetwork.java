@@ -236,15 +236,10 @@ public final class GrpcNetwork implements Network {
   private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {
     NettyServerBuilder port =
         guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
-    port.bossEventLoopGroup(EventLoops.Common.ACCEPTOR)
-        .workerEventLoopGroup(EventLoops.Common.GROUP)
-        .channelType(EventLoops.Port.SOCKET);
-    if (portHasOwnLoops) {
-      port.bossEventLoopGroup(EventLoops.Arrivals.GROUP)
-          .workerEventLoopGroup(EventLoops.Arrivals.GROUP)
-          .channelType(EventLoops.Port.SOCKET);
-    }
-    return port.directExecutor()
+    return port.bossEventLoopGroup(portHasOwnLoops ? EventLoops.Arrivals.GROUP : EventLoops.Common.ACCEPTOR)
+        .workerEventLoopGroup(portHasOwnLoops ? EventLoops.Arrivals.GROUP : EventLoops.Common.GROUP)
+        .channelType(EventLoops.Port.SOCKET)
+        .directExecutor()
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)

@@ -1,44 +1,58 @@
 package io.refloat.protocol;
 
 /**
- * Lets one thread poll only while that pays. Each sleep that polling spares earns what a sleep
- * costs, and all polling is paid from those earnings. So a loop whose work comes seldom soon stops,
- * but for a rare trial. Not thread-safe.
+ * Lets one thread poll only while its work comes densely. Each sleep that polling spares earns some
+ * time, and all polling is paid from that. So a loop stops when polls find nothing, or when it must
+ * wait for its processor. Not thread-safe.
  */
 final class PollingBudget {
-  /** With few processors, the one that polls is likely to be the one that the awaited work needs. */
-  static final boolean IS_ON = Integer.getInteger("x.poll", 100) > 0;
+  /** Longer than any burst: the answers to one request come close together at any load. */
+  private static final long WINDOW_NANOS = 50_000_000;
 
-  static final boolean YIELD = Boolean.getBoolean("x.yield"); //X
-  static final long LONGEST_NANOS = 1000L * Integer.getInteger("x.poll", 100);
+  /** A sleep earns this part of what a spared one does, which pays for a rare trial. */
+  private static final int TRIAL_DIVISOR = 100;
 
-  /** To sleep and be woken, in a virtual machine: in delay, and about as much in processor time. */
-  private static final long SLEEP_NANOS = 1000L * Integer.getInteger("x.gain", 50);
+  private static final int MOST_POLLS_SAVED_UP = 16;
 
-  /** Earned by each sleep, which makes one trial in some hundreds. */
-  private static final long FOR_TRIALS_NANOS = 500;
-
-  private static final long MOST_NANOS = 16 * LONGEST_NANOS;
-
+  private final long worthNanos;
   private long balanceNanos;
+  private long windowStartNanos;
+  private long turns;
+  private boolean isDense;
 
-  /** If not, the thread is taken to sleep. */
-  boolean allowsAPoll() {
-    if (balanceNanos >= LONGEST_NANOS) {
-      return true;
-    }
-    balanceNanos += FOR_TRIALS_NANOS;
-    return false;
+  /** It spends at most {@code worthNanos} for each sleep that it spares. */
+  PollingBudget(long worthNanos, long nowNanos) {
+    this.worthNanos = worthNanos;
+    windowStartNanos = nowNanos;
   }
 
-  /** Work that was there at once would have been found without polling. */
-  void found(long waitedNanos) {
-    if (waitedNanos > 0) {
-      balanceNanos = Math.min(balanceNanos + SLEEP_NANOS - waitedNanos, MOST_NANOS);
+  /** Counts a turn of the loop, and says for how long it may poll now, which is often 0. */
+  long beginTurn(long nowNanos) {
+    turns++;
+    long elapsed = nowNanos - windowStartNanos;
+    if (elapsed >= WINDOW_NANOS) {
+      // Polling about doubles the rate of callers who wait for their answers.
+      isDense = elapsed / turns <= 2 * worthNanos;
+      windowStartNanos = nowNanos;
+      turns = 0;
     }
+    if (isDense && balanceNanos >= longestNanos()) {
+      return longestNanos();
+    }
+    add(worthNanos / TRIAL_DIVISOR);
+    return 0;
   }
 
-  void foundNothing() {
-    balanceNanos -= LONGEST_NANOS;
+  /** Work that was there at once would have been found without polling, and earns nothing. */
+  void polled(long nanos, boolean foundWork) {
+    add((foundWork && nanos > 0 ? worthNanos : 0) - nanos);
+  }
+
+  private void add(long nanos) {
+    balanceNanos = Math.max(Math.min(balanceNanos + nanos, MOST_POLLS_SAVED_UP * longestNanos()), 0);
+  }
+
+  private long longestNanos() {
+    return 2 * worthNanos;
   }
 }

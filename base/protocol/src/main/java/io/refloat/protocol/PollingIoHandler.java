@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import io.refloat.environment.Environment;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -11,6 +12,15 @@ import io.netty.channel.IoRegistration;
  * See journal/polling-loops.md.
  */
 final class PollingIoHandler implements IoHandler {
+  /**
+   * The polling that one spared sleep is worth. It is off on under eight processors, where the
+   * awaited work may need the very one that polls. At 1000 even a lone caller's gets take a third of
+   * the time, but keep a processor busy in every node that they reach. Raise it only for machines
+   * that have nothing else to do. See journal/polling-loops.md.
+   */
+  private static final int WORTH_MICROS =
+      Integer.getInteger("refloat.pollMicros", Environment.system().processors() >= 8 ? 200 : 0);
+
   private static final IoHandlerContext WITHOUT_WAITING =
       new IoHandlerContext() {
         @Override
@@ -30,33 +40,37 @@ final class PollingIoHandler implements IoHandler {
       };
 
   private final IoHandler io;
-  private final PollingBudget budget = new PollingBudget();
+  private final PollingBudget budget = new PollingBudget(1_000L * WORTH_MICROS, System.nanoTime());
 
   private PollingIoHandler(IoHandler io) {
     this.io = io;
   }
 
   static IoHandlerFactory around(IoHandlerFactory plain) {
-    return PollingBudget.IS_ON ? loop -> new PollingIoHandler(plain.newHandler(loop)) : plain;
+    return WORTH_MICROS > 0 ? loop -> new PollingIoHandler(plain.newHandler(loop)) : plain;
   }
 
   @Override
   public int run(IoHandlerContext turn) {
-    if (!turn.canBlock() || !budget.allowsAPoll()) {
-      return io.run(turn);
-    }
     long start = System.nanoTime();
-    for (long waited = 0; waited < PollingBudget.LONGEST_NANOS; waited = System.nanoTime() - start) {
+    long allowed = budget.beginTurn(start);
+    long waited = 0;
+    for (; waited < allowed; waited = System.nanoTime() - start) {
       int events = io.run(WITHOUT_WAITING);
       if (events > 0 || !turn.canBlock()) {
-        budget.found(waited);
+        budget.polled(waited, true);
         return events;
       }
-      Thread.onSpinWait();
-      if (PollingBudget.YIELD) Thread.yield(); //X
+      giveWay();
     }
-    budget.foundNothing();
+    budget.polled(waited, false);
     return io.run(turn);
+  }
+
+  /** To any thread that waits for this processor. Nothing depends on whether there is one. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void giveWay() {
+    Thread.yield();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import java.util.Objects;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.data.Refusal;
 import java.util.ArrayDeque;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are out, as they do in a {@link SendQueue}. Safe to use from any thread.
  */
 final class DirectLane {
-  private static final int CALLS_OF_GETS = Integer.getInteger("x.calls", 2); //X
+  private static final int CALLS_OF_GETS = 2;
   private static final int MOST_REQUESTS = 64;
 
   private final Address server;
@@ -127,7 +128,7 @@ final class DirectLane {
       books.inTurn(this::handOverAll);
     }
     if (reply == null) {
-      call.forRouter.completeExceptionally(failure);
+      call.forRouter.completeExceptionally(Objects.requireNonNull(failure));
     } else if (isGood && end(call)) {
       for (int i = 0; i < call.attempts.size(); i++) {
         call.attempts.get(i).request.result.complete(reply.answers().get(i).reply());

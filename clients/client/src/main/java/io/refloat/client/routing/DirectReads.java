@@ -52,7 +52,7 @@ final class DirectReads {
   private final Queue<Key> oldestFirst = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean ticking = new AtomicBoolean();
-  private volatile boolean closed = Integer.getInteger("x.direct", 1) == 0; //X
+  private volatile boolean closed;
 
   DirectReads(Books books, Environment environment, Duration tick) {
     this.books = books;

@@ -38,7 +38,7 @@ final class PeakThroughput {
   /** Notes so many requests, all of which were answered at once. */
   void borne(int requests, long nowNanos, long windowNanos) {
     for (int i = 0; i < requests; i++) {
-      var unused = offerExceeds(nowNanos, windowNanos);
+      offerExceeds(nowNanos, windowNanos);
       answered();
     }
   }

@@ -1,0 +1,40 @@
+package io.refloat.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PollingBudgetTest {
+  private final PollingBudget budget = new PollingBudget(200_000, 0);
+  private long nowNanos;
+
+  @Test
+  void aLoopWithDenseWorkNeverSleepsUntilThatEnds() {
+    assertThat(shareOfTimePolled(100)).isGreaterThan(0.99);
+    assertThat(shareOfTimePolled(5_000)).isLessThan(0.001);
+  }
+
+  @Test
+  void burstsAtALowRateAreNotPolledFor() {
+    assertThat(shareOfTimePolled(20, 20, 20, 5_000)).isZero();
+  }
+
+  @Test
+  void workThatComesJustTooLateGetsOnlyRareTrials() {
+    assertThat(shareOfTimePolled(390)).isLessThan(0.02);
+  }
+
+  /** Over ten seconds, in which these gaps between its turns repeat. */
+  private double shareOfTimePolled(long... gapsMicros) {
+    long polled = 0;
+    long start = nowNanos;
+    for (int turn = 0; nowNanos - start < 10_000_000_000L; turn++) {
+      long gap = 1_000 * gapsMicros[turn % gapsMicros.length];
+      long allowed = budget.beginTurn(nowNanos);
+      budget.polled(Math.min(gap, allowed), gap <= allowed);
+      polled += Math.min(gap, allowed);
+      nowNanos += gap;
+    }
+    return (double) polled / (nowNanos - start);
+  }
+}
