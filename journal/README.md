@@ -102,6 +102,10 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The client: whose timeout is the blackout, and how far back a shard remembers](client-retries.md)
 - [Why `twentieth` did not carry its load](client-carrying-the-load.md)
 - [The client's and the transport's part of a request](client-request-path.md)
+- [Reads, second pass: where a get's time goes](reads-second-pass.md)
+- [Small calls in frames of their own](call-frames.md)
+- [Loops that poll before they sleep](polling-loops.md)
+- [Reads that pass the router's lock](direct-reads.md)
 - [Twenty clients, and six hundred servers](client-fan-in.md)
 - [Writing flat out: three convoys](steady-write-rate.md)
 - [What splitting ahead costs the disk](steady-disk-bytes.md)
