@@ -43,7 +43,10 @@ Processor time is for one request, over all roles.
 | [Direct reads](direct-reads.md), while loops sleep | gets | 62,100; client 56 µs | 57,300, 65,400, 61,900; 46 to 52 |
 | The same while they poll | gets | 95,500 | 125,700 |
 
-Three changes were not timed alone. `RecentAgreements` spares most comparisons of clocks, and its gain is in the profile above. A round's replies leave before the next round's questions. Blocks of files travel in frames, and a small part of a reply needs no thread.
+Some changes were not timed alone. `RecentAgreements` spares most comparisons of clocks, and its gain is in the profile above. Blocks of files travel in frames, and a small part of a reply needs no thread.
+
+The runs that polled at 200 µs or more also sent a round's replies before the next round's questions. That was never timed alone, and it is not kept. With it two tests failed at their fixed seeds, and neither fault is its own:
+`BystandersTest`'s blackout is about 400 ms and not 230 at two seeds of eight without any of this, and a quiet table's large read in `SchedulingTest` passes a backlog only if it happens to share that backlog's confirmation. Both are open.
 
 ## What lost
 

@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Attributes;
@@ -15,6 +14,7 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.refloat.protocol.fairness.Connections;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,7 +134,8 @@ final class CallFrames extends Http2FrameListenerDecorator {
     }
     Receiver receiver = streams.get(payload.readLong());
     long number = payload.readLong();
-    ByteString message = begun.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload)));
+    ByteString message =
+        begun.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload)));
     boolean goesOn = !serves && flags.equals(GOES_ON);
     begun = goesOn ? message : ByteString.EMPTY;
     if (receiver != null && !goesOn) {

@@ -16,10 +16,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 
-/**
- * The network's threads. Each set is made on
- * first use, and shared by the process.
- */
+/** The network's threads. Each set is made on first use, and shared by the process. */
 final class EventLoops {
   private EventLoops() {}
 
@@ -46,8 +43,7 @@ final class EventLoops {
         Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
 
     private Serving(String name) {
-      super(
-new DefaultThreadFactory(name, true), handlers());
+      super(new DefaultThreadFactory(name, true), handlers());
     }
   }
 

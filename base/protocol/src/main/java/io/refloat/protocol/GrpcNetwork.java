@@ -236,7 +236,8 @@ public final class GrpcNetwork implements Network {
   private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {
     NettyServerBuilder port =
         guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
-    return port.bossEventLoopGroup(portHasOwnLoops ? EventLoops.Arrivals.GROUP : EventLoops.Common.ACCEPTOR)
+    return port.bossEventLoopGroup(
+            portHasOwnLoops ? EventLoops.Arrivals.GROUP : EventLoops.Common.ACCEPTOR)
         .workerEventLoopGroup(portHasOwnLoops ? EventLoops.Arrivals.GROUP : EventLoops.Common.GROUP)
         .channelType(EventLoops.Port.SOCKET)
         .directExecutor()

@@ -49,7 +49,8 @@ final class PollingBudget {
   }
 
   private void add(long nanos) {
-    balanceNanos = Math.max(Math.min(balanceNanos + nanos, MOST_POLLS_SAVED_UP * longestNanos()), 0);
+    balanceNanos =
+        Math.max(Math.min(balanceNanos + nanos, MOST_POLLS_SAVED_UP * longestNanos()), 0);
   }
 
   private long longestNanos() {

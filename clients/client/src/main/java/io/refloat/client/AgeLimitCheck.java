@@ -1,19 +1,15 @@
 package io.refloat.client;
 
-import static io.refloat.environment.clock.ClockLimits.MOST_SKEW_MICROS;
 
-import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
 import io.refloat.protocol.table.FamilySchema;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -48,8 +44,7 @@ record AgeLimitCheck(Environment environment, long mostLagMicros) {
     for (TableSummary summary : cluster.getTablesList()) {
       for (FamilySchema family : summary.getSchema().getFamiliesList()) {
         Long age = summary.getSchema().getName().equals(table) ? ages.get(family.getName()) : null;
-        if (age != null
-            && (family.getMaxAgeMicros() == 0 || age < family.getMaxAgeMicros())) {
+        if (age != null && (family.getMaxAgeMicros() == 0 || age < family.getMaxAgeMicros())) {
           throw RefloatException.invalid(
               ("the limit could expire cells of family '%s' early, because this client's clock is"
                       + " %d s behind the cluster's time; set whichever clocks are wrong")

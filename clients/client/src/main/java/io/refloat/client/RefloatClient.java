@@ -1,9 +1,9 @@
 package io.refloat.client;
 
-import io.refloat.environment.clock.ClockLimits;
 import io.refloat.client.routing.Router;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ClusterAddress;

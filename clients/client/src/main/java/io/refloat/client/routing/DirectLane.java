@@ -1,11 +1,11 @@
 package io.refloat.client.routing;
 
-import java.util.Objects;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.data.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +118,9 @@ final class DirectLane {
 
   private void send(@Nullable Call call) {
     if (call != null) {
-      books.send(server, call.attempts).whenComplete((reply, failure) -> heard(call, reply, failure));
+      books
+          .send(server, call.attempts)
+          .whenComplete((reply, failure) -> heard(call, reply, failure));
     }
   }
 

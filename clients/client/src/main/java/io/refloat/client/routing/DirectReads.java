@@ -1,11 +1,11 @@
 package io.refloat.client.routing;
 
-import java.util.Objects;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

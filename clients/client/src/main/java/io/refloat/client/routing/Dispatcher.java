@@ -80,7 +80,9 @@ final class Dispatcher {
     }
   }
 
-  /** Needs no turn. The reply is the caller's to deal with, or to have {@linkplain #adopt adopted}. */
+  /**
+   * Needs no turn. The reply is the caller's to deal with, or to have {@linkplain #adopt adopted}.
+   */
   CompletableFuture<RequestKind.Reply> sendUnlisted(RequestKind.Batch batch) {
     RequestKind kind = batch.attempts().get(0).request.kind;
     return Network.withoutThrowing(() -> kind.send(network, batch, clocks))

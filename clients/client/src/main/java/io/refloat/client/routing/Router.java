@@ -1,10 +1,10 @@
 package io.refloat.client.routing;
 
-import io.refloat.protocol.Address;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;

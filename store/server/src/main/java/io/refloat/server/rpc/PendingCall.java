@@ -1,12 +1,12 @@
 package io.refloat.server.rpc;
 
-import io.refloat.shard.file.ReadScope;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -65,9 +65,8 @@ final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
+              beginNext();
               round.forEach(answer -> answer.complete(yes));
-              // So the replies leave first, and what else this turn reads need not wait two rounds.
-              afterTurn.execute(this::beginNext);
             });
   }
 }
