@@ -40,6 +40,9 @@ final class PushdownPlanner {
   /** The gateway counts versions that the store does not, so it needs those of every value. */
   private boolean countsAlone;
 
+  /** Two branches of an interleave may have passed the same cell, which then counts twice. */
+  private boolean mayRepeat;
+
   /** Some link has looked at values, or may have. */
   private boolean needsValues;
 
@@ -95,6 +98,7 @@ final class PushdownPlanner {
   private void limitVersions(int limit) {
     if (!stopped && !thinned) {
       versions = Math.min(versions, limit);
+      countsAlone |= mayRepeat && versions > 1;
     } else {
       countsAlone = true;
     }
@@ -162,6 +166,7 @@ final class PushdownPlanner {
     Optional<ColumnScope> byName = ColumnScope.of(filter, servers);
     needsValues |= byName.isEmpty();
     mayHaveSunk |= byName.isEmpty();
+    mayRepeat |= filter.hasInterleave();
     if (!stopped && byName.isPresent()) {
       scope = scope.intersect(byName.get());
       return;

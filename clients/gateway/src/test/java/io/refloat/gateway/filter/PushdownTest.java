@@ -5,12 +5,14 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.Row;
 import io.refloat.filter.FilterMeter;
 import io.refloat.gateway.filter.Pushdown.ColumnName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,26 +37,61 @@ class PushdownTest {
   void noFilterMissesACellThatTheStoreLeftOut(ServerFilters servers) {
     int narrowed = 0;
     for (int round = 0; round < 60_000; round++) {
-      Filter filter = chain(3, true);
-      var compiled = new CompiledFilter(filter.toProto(), servers, meter);
-      Row row = row();
-      List<LabeledCell> expected = compiled.apply(row, meter);
-      Row selected = select(row, compiled.pushdown());
-      Row forMatching = select(row, compiled.pushdownForMatching());
-      if (servers == ServerFilters.BASIC) {
-        assertThat(List.of(compiled.pushdown(), compiled.pushdownForMatching()))
-            .allMatch(it -> it.content().equals(ContentFilters.NONE));
-      }
-
-      if (!compiled.apply(selected, meter).equals(expected)
-          || compiled.apply(forMatching, meter).isEmpty() != expected.isEmpty()
-          || (compiled.pushdown().decidesMatch()
-              && forMatching.cells().isEmpty() != expected.isEmpty())) {
-        throw new AssertionError(filter.toProto() + " on " + row + " with " + compiled.pushdown());
-      }
-      narrowed += !expected.isEmpty() && !selected.equals(row) ? 1 : 0;
+      narrowed += checkOnSomeRow(chain(3, true), servers) ? 1 : 0;
     }
     assertThat(narrowed).isGreaterThan(5_000);
+  }
+
+  @Test
+  void aCellThatTwoBranchesPassCountsAsTwoVersions() {
+    Filter filter =
+        FILTERS
+            .chain()
+            .filter(
+                FILTERS
+                    .interleave()
+                    .filter(FILTERS.family().exactMatch("a"))
+                    .filter(FILTERS.qualifier().exactMatch("q")))
+            .filter(FILTERS.limit().cellsPerColumn(2))
+            .filter(FILTERS.value().exactMatch("old"));
+    var row =
+        new Row(
+            copyFromUtf8("r"),
+            List.of(
+                new Cell("a", copyFromUtf8("q"), 2, copyFromUtf8("new")),
+                new Cell("a", copyFromUtf8("q"), 1, copyFromUtf8("old"))));
+    var compiled = new CompiledFilter(filter.toProto(), ServerFilters.ALL, meter);
+
+    assertThat(compiled.apply(row, meter)).isEmpty();
+    assertThat(compiled.apply(select(row, compiled.pushdown()), meter)).isEmpty();
+    assertThat(compiled.pushdown().decidesMatch()).isFalse();
+  }
+
+  /** Random chains seldom have three or four given links in a row. */
+  @Test
+  void everyChainOfFourLinksGivesTheSameFromWhatTheStoreSelects() {
+    Filter family = FILTERS.family().exactMatch("a");
+    Filter value = FILTERS.value().exactMatch("b");
+    List<Filter> links =
+        List.of(
+            FILTERS.pass(),
+            family,
+            FILTERS.qualifier().regex("[bc]"),
+            FILTERS.interleave().filter(family).filter(FILTERS.qualifier().exactMatch("a")),
+            FILTERS.interleave().filter(family).filter(value),
+            FILTERS.interleave().filter(family).filter(FILTERS.sink()),
+            FILTERS.timestamp().range().of(1L, 3L),
+            FILTERS.limit().cellsPerColumn(2),
+            FILTERS.limit().cellsPerRow(3),
+            FILTERS.offset().cellsPerRow(1),
+            value,
+            FILTERS.value().strip(),
+            FILTERS.key().regex("a|b"));
+    for (List<Filter> chosen : Lists.cartesianProduct(Collections.nCopies(4, links))) {
+      var chain = FILTERS.chain();
+      chosen.forEach(chain::filter);
+      var _ = checkOnSomeRow(chain, ServerFilters.ALL);
+    }
   }
 
   @Test
@@ -103,6 +140,27 @@ class PushdownTest {
                 10,
                 true,
                 true));
+  }
+
+  /** Says whether the filter passed something, and the store left something out. */
+  private boolean checkOnSomeRow(Filter filter, ServerFilters servers) {
+    var compiled = new CompiledFilter(filter.toProto(), servers, meter);
+    Row row = row();
+    List<LabeledCell> expected = compiled.apply(row, meter);
+    Row selected = select(row, compiled.pushdown());
+    Row forMatching = select(row, compiled.pushdownForMatching());
+    if (servers == ServerFilters.BASIC) {
+      assertThat(List.of(compiled.pushdown(), compiled.pushdownForMatching()))
+          .allMatch(it -> it.content().equals(ContentFilters.NONE));
+    }
+
+    if (!compiled.apply(selected, meter).equals(expected)
+        || compiled.apply(forMatching, meter).isEmpty() != expected.isEmpty()
+        || (compiled.pushdown().decidesMatch()
+            && forMatching.cells().isEmpty() != expected.isEmpty())) {
+      throw new AssertionError(filter.toProto() + " on " + row + " with " + compiled.pushdown());
+    }
+    return !expected.isEmpty() && !selected.equals(row);
   }
 
   private static boolean passes(BytesFilter filter, ByteString bytes) {
