@@ -249,7 +249,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
 | F60 | [On three racks, an append can wait just over a second when a rack loses power](bug-append-waits-over-a-second-on-three-racks.md) | fixed |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
-| K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
+| K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | fixed |
 | W1, W2, W3, A6 | [Operators were told that all was well](bug-operators-were-told-that-all-was-well.md) | fixed |
 | V1, V3 | [Slow syncs switched off the balancer, and a busy shard was not split](bug-slow-syncs-switched-off-the-balancer.md) | fixed |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |

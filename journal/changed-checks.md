@@ -256,3 +256,6 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ByteRegexTest` | In the gateway; a dot missed a newline | In `filter`; it does so after `(?-s)`, which gateways put first | Not yet judged independently. The same cases otherwise |
 | The planted bugs `wide-row-torn` and `tombstone-cuts-row` | | The same lines, among new neighbours | They apply, and were not run again |
 | `ColdStartRun` and `AnyClocksRun` | Lowered limits on age while most clocks were ahead | Do so through `Admin.trustingClusterTime`, since that is now refused by default (C4) | Not yet judged independently. The same alterations are made, and the same checks follow |
+| `SharedPortTest`, `SnapshotsTest`, `AnchoredClocksTest` (K29, K19, C48) | Known bugs | Must pass, with the same bodies | Not yet checked |
+| `drill fleet` | One table. Lost the last stand-in's rack, whose probes were still echoed. `follow` ended when all had the latest version | Shards beyond 240,000 make further tables. Loses rack 15, probes and all. `follow` ends when each has a map | Not yet checked. A million shards are lighter on followers than in one table |
+| `MapTest`, `MapDigest` | Pages by rows | Four more seeds with columns. The digest passes over news that a hint has overtaken, as a client does | Not yet checked |

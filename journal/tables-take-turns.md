@@ -28,4 +28,12 @@ These are all the runs of `drill stuck-lock` after the change. Each had three co
 | `tiny`, 1,500 | 1114705366 | Stopped by us after 130 s, with no verdict |
 | `tiny`, 300 | 1473539957 | Passed. The flood took 38 s. Other tables' operations took 1.4 s at p99 amid it, and 1.0 s before it |
 
-The case of 400 tables and 10,000 operations has not been run again.
+## A flood over hundreds of tables
+
+`--flooded-tables 400` adds that case to the drill. With `tiny` and 2,000 operations on three full cores (seed 652434562) it passed, but other tables' operations took **2.7 s** at p99 amid the flood, which lasted 12 s, and 0.8 s before it.
+The held table's own 2,000 then took 392 s under its load, with 2.9 s for other tables at their start.
+
+A flooded table of four shards has at most four waiting for a server. The rest of its operations wait for locks, so it looked as quiet as any other. Its backlog now counts those too.
+In `AdmissionTest.norDoesOneThatIsSpreadOverManyTables` a split ends after 26 of the flood's 480, where it ended after 128. The drill has not been run since, nor ever with 10,000:
+
+    ./refloat drill stuck-lock --flooded-tables 400
