@@ -1,6 +1,6 @@
 # Opens that were getting on were begun again and again
 
-Status: fixed.
+Status: the repeated taking is fixed. The seed that showed it still breaks the 60 s on starved processors.
 
 Found by: [the independent check at version 6](promise-check-version-6.md), on starved processors (`racks`, seed 964278577). Shards stayed offline for 113 s. Nothing was lost.
 
@@ -33,6 +33,13 @@ What is left is mostly the rule for stragglers. It assumes that an idle server w
 
 The account is not durable, so a new coordinator begins again at 5 s.
 
+## The seed again
+
+We ran it once more, on three cores of a busy machine, and **it still failed**. It lost nothing, but the longest outage was 80 s. While all coordinators were down, only 12 of 80 probing reads were answered.
+
+The longest recovery began after 25 s with no active coordinator, and took 41 s. In it 93 opens were shared out once, and 5 later. In the whole run no other open was taken.
+The cluster had needed 53 s to begin its load, and rehearsals ran beside the faults for up to 216 s. We put the failure down to [starved processors](bug-chaos-on-two-cores-has-no-slack.md), but have not shown that.
+
 ## Tests
 
-`SlowHeirsTest` runs two of those seeds. `LateServersTest.opensThatAllGetOnSideBySideAreNotBegunAgain` is the plain case. Both fail without the fix.
+`SlowHeirsTest` runs two of those seeds. `LateServersTest.opensThatAllGetOnSideBySideAreNotBegunAgain` is the plain case. That one and the first of the seeds failed without the fix.
