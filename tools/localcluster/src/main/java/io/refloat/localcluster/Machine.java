@@ -129,8 +129,7 @@ public record Machine(int cores, long memoryMib) {
    */
   private static ThreadPriorities prioritiesInACrowd(Role role) {
     return switch (role) {
-      case SERVER, GATEWAY -> new ThreadPriorities(10, 15);
-      case FILE_NODE -> new ThreadPriorities(3, 15);
+      case SERVER, FILE_NODE, GATEWAY -> new ThreadPriorities(10, 15);
       case COORDINATOR, CATALOG -> new ThreadPriorities(0, 15);
     };
   }
