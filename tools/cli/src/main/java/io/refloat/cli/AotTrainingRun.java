@@ -74,7 +74,7 @@ final class AotTrainingRun {
     RecoveryTraining.play(cluster.layout(), Path.of(arguments[0], "doomed"));
     RestartTraining.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));
-    rehearsal.join();
+    rehearsal.exceptionally(_ -> 0).join(); // on a starved machine it may be cut short
     Runtime.getRuntime().halt(0);
   }
 

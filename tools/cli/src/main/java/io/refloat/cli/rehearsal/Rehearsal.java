@@ -26,9 +26,9 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Has a server inherit the shards of one after another, and a standby take over, all by the real
- * code. A real loss is nearly always a process's first, and without this half of its processor time
- * goes to linking, interpreting and compiling. See journal/recovery-rehearsal.md.
+ * Has two servers inherit a third's shards, and a standby take over, all by the real code. A real
+ * loss is nearly always a process's first, and without this half of its processor time goes to
+ * linking, interpreting and compiling. See journal/recovery-rehearsal.md.
  */
 public final class Rehearsal {
   private static final List<Address> COORDINATORS =
@@ -36,6 +36,11 @@ public final class Rehearsal {
   private static final CheckpointPolicy EACH_BATCH =
       new CheckpointPolicy(2 << 10, Duration.ofMillis(20));
   private static final String HEIR = "heir";
+
+  /** So that one splits the log for the other. */
+  private static final String OTHER_HEIR = "other-heir";
+
+  private static final String TABLE = "rehearsal";
   private static final long HEAP_BYTES = 64 << 20;
   private static final int BATCH_ROWS = 512;
 
@@ -47,11 +52,12 @@ public final class Rehearsal {
   /**
    * How much is played. The JVM compiles a method after some 250 calls.
    *
+   * @param losses how often it is to be played
    * @param batches written before each loss, each of which leaves a run in every shard
    */
   public record Script(int losses, int shards, int batches, int valueBytes, int backlog) {
-    public static final Script OF_A_SERVER = new Script(5, 64, 4, 300, 128);
-    public static final Script OF_A_COORDINATOR = new Script(3, 192, 1, 8, 16);
+    public static final Script OF_A_SERVER = new Script(5, 96, 3, 500, 96);
+    public static final Script OF_A_COORDINATOR = new Script(2, 192, 1, 8, 16);
   }
 
   private final Environment environment;
@@ -59,8 +65,6 @@ public final class Rehearsal {
   private final MemoryStorage storage;
   private final Queue<Coordinator> coordinators = new ArrayDeque<>();
   private final Deque<StorageServer> servers = new ArrayDeque<>();
-
-  private long suspicions;
 
   Rehearsal(Environment environment) {
     this.environment = environment;
@@ -73,32 +77,25 @@ public final class Rehearsal {
     try (var client =
         RefloatClient.connect(COORDINATORS, ClientOptions.DEFAULT, network, environment)) {
       startCoordinator();
-      new SampleRequests(client, "none", environment).awaitLive(startServer(HEIR));
+      var requests = new SampleRequests(client, TABLE, environment);
+      requests.awaitLive(startServer(HEIR));
+      requests.awaitLive(startServer(OTHER_HEIR));
       startCoordinator();
-      for (int loss = 1; loss <= script.losses(); loss++) {
-        lose(startServer("doomed-" + loss), client, script);
-      }
+      requests.awaitLive(startServer("doomed"));
+      requests.create(script.shards());
+      requests.add(BATCH_ROWS, Long.BYTES);
+      client.admin().run(flushTable(TABLE));
+      write(requests, script);
+      suspectLastServer();
+      servers.removeLast().close();
+      requests.revisit(script.backlog());
+      requests.reshape(OTHER_HEIR);
       coordinators.remove().close();
       return client.admin().status().getRecoveriesCount();
     } finally {
       servers.forEach(StorageServer::close);
       coordinators.forEach(Coordinator::close);
     }
-  }
-
-  /** Its table is new, so that it gets at most half of all shards and has its heir planned. */
-  private void lose(String doomed, RefloatClient client, Script script)
-      throws InterruptedException {
-    var requests = new SampleRequests(client, doomed, environment);
-    requests.awaitLive(doomed);
-    requests.create(script.shards());
-    requests.add(BATCH_ROWS, Long.BYTES);
-    client.admin().run(flushTable(doomed));
-    restAfter(() -> List.of(doomed, HEIR).forEach(requests::reshape));
-    write(requests, script);
-    suspectLastServer();
-    servers.removeLast().close();
-    restAfter(() -> requests.revisit(script.backlog()));
   }
 
   private void suspectLastServer() {
@@ -108,24 +105,17 @@ public final class Rehearsal {
         .call(
             servers.getFirst().address(),
             SilenceGrpc.getReportMethod(),
-            SilenceReports.encode(silent, 1, ++suspicions),
+            SilenceReports.encode(silent, 1, 1),
             Timeouts.DEFAULT.giveUp())
         .join();
   }
 
   private void write(SampleRequests requests, Script script) throws InterruptedException {
     for (int batch = 0; batch < script.batches(); batch++) {
-      restAfter(() -> requests.add(BATCH_ROWS, script.valueBytes()));
-      environment.sleep(EACH_BATCH.interval());
+      requests.add(BATCH_ROWS, script.valueBytes());
+      environment.sleep(EACH_BATCH.interval().multipliedBy(3));
     }
     requests.add(BATCH_ROWS, Long.BYTES); // which is usually left in the log's tail
-  }
-
-  /** For as long again, so that the busier the machine is, the less this takes of it. */
-  private void restAfter(Runnable step) throws InterruptedException {
-    long start = environment.nanos();
-    step.run();
-    environment.sleep(environment.since(start));
   }
 
   private void startCoordinator() {
@@ -133,7 +123,10 @@ public final class Rehearsal {
     String name = "coordinator-" + address.port();
     coordinators.add(
         Coordinator.start(
-            CoordinatorSettings.of(name, name, address), environment, network.connect(), storage));
+            CoordinatorSettings.of(name, name, address).withShortTailBytes(0),
+            environment,
+            network.connect(),
+            storage));
   }
 
   private String startServer(String name) {

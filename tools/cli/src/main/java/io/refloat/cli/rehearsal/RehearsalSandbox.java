@@ -14,16 +14,17 @@ import java.util.concurrent.TimeoutException;
  * failure of one of its threads ends only the rehearsal, and none of them outlives it.
  */
 public final class RehearsalSandbox {
-  private static final Duration LONGEST = Duration.ofMinutes(5);
+  private static final Duration LONGEST = Duration.ofMinutes(1);
 
-  private final CompletableFuture<Integer> outcome = new CompletableFuture<>();
+  private volatile CompletableFuture<Integer> outcome = new CompletableFuture<>();
   private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
 
   /** Its metrics are of the same class as a node's, so that the code is compiled for those. */
   private final Environment environment = Environment.system(new PrometheusMetrics(), this::run);
 
-  /** Returns at once. The result is how many recoveries were played. */
+  /** Returns at once. The result is how many recoveries were played. One play at a time. */
   public CompletableFuture<Integer> play(Rehearsal.Script script) {
+    outcome = new CompletableFuture<>();
     Environment.Alarm limit =
         environment.after(LONGEST, () -> outcome.completeExceptionally(new TimeoutException()));
     environment.startDedicated(

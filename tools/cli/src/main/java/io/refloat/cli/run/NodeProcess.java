@@ -1,6 +1,7 @@
 package io.refloat.cli.run;
 
 import com.google.common.base.Suppliers;
+import io.refloat.cli.rehearsal.IdleProcessors;
 import io.refloat.cli.rehearsal.Rehearsal;
 import io.refloat.cli.rehearsal.RehearsalSandbox;
 import io.refloat.environment.Environment;
@@ -69,18 +70,26 @@ final class NodeProcess {
         });
   }
 
-  /** Begins after {@code delay}, since it would slow a recovery that follows the start at once. */
+  /** Begins after {@code delay}, and plays each loss only once there is a core to spare. */
   void rehearse(Rehearsal.Script script, Duration delay) {
     if (!Boolean.getBoolean(Jvm.NO_REHEARSAL_PROPERTY)) {
-      environment.after(delay, () -> environment.start("rehearsal", () -> rehearseNow(script)));
+      environment.after(
+          delay, () -> environment.startDedicated("rehearsal", () -> rehearseNow(script)));
     }
   }
 
   private void rehearseNow(Rehearsal.Script script) {
     long start = environment.nanos();
     try {
-      int played = new RehearsalSandbox().play(script).join();
+      var sandbox = new RehearsalSandbox();
+      int played = 0;
+      for (int loss = 0; loss < script.losses(); loss++) {
+        new IdleProcessors(environment).await();
+        played += sandbox.play(script).join();
+      }
       log.info("Rehearsed {} recoveries in {} ms", played, environment.since(start).toMillis());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } catch (CompletionException e) {
       log.warn("The rehearsal ended early, so a first recovery may be slower: {}", e.getMessage());
     }
