@@ -94,8 +94,8 @@ final class ChangedShards {
     // Each heir's shards then come together, and their epochs count up.
     known.sort(Comparator.comparingLong(MapEntry::epoch));
     added.sort(MapEntry.BY_KEY);
-    var pages = new ArrayList<>(PackedPage.of(known, true));
-    pages.addAll(PackedPage.of(added, false));
+    var pages = new ArrayList<>(PackedMapPage.of(known, true));
+    pages.addAll(PackedMapPage.of(added, false));
     return new ShardMapDelta(StateWire.schema(schema), since, version, counters, pages);
   }
 
@@ -114,7 +114,7 @@ final class ChangedShards {
     }
     all.sort(MapEntry.BY_KEY);
     return new ShardMapDelta(
-        StateWire.schema(schema), 0, version, counters, PackedPage.of(all, false));
+        StateWire.schema(schema), 0, version, counters, PackedMapPage.of(all, false));
   }
 
   private void add(ShardState shard, ClusterState state) {

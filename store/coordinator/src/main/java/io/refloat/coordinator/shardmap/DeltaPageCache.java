@@ -22,7 +22,7 @@ final class DeltaPageCache {
 
   // Guarded by this. By ticket; the one that was read longest ago comes first.
   private final LinkedHashMap<Long, Kept> kept = new LinkedHashMap<>();
-  private final Multiset<PackedPage> pages = HashMultiset.create();
+  private final Multiset<PackedMapPage> pages = HashMultiset.create();
   private long bytes;
 
   private record Kept(long ticket, ShardMapDelta news, long readNanos) {}

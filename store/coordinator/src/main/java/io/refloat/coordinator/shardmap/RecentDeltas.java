@@ -34,7 +34,7 @@ final class RecentDeltas {
 
   /** All that is new to a follower at {@code known}, which is no lower than the oldest version. */
   ShardMapDelta after(long known) {
-    var missed = new ArrayDeque<PackedPage>();
+    var missed = new ArrayDeque<PackedMapPage>();
     for (ShardMapDelta round : rounds.reversed()) {
       if (round.version() <= known) {
         break;

@@ -20,18 +20,22 @@ record ShardMapDelta(
     long since,
     long version,
     IdCounters counters,
-    List<PackedPage> pages,
+    List<PackedMapPage> pages,
     boolean isLayered) {
   /** A reply ends with the page that passes this. A client has one at a time on its way. */
   private static final int REPLY_BYTES = 128 << 10;
 
   ShardMapDelta(
-      TableSchema schema, long since, long version, IdCounters counters, List<PackedPage> pages) {
+      TableSchema schema,
+      long since,
+      long version,
+      IdCounters counters,
+      List<PackedMapPage> pages) {
     this(schema, since, version, counters, pages, false);
   }
 
   ShardMapDelta followedBy(ShardMapDelta next) {
-    List<PackedPage> both = Stream.concat(pages.stream(), next.pages.stream()).toList();
+    List<PackedMapPage> both = Stream.concat(pages.stream(), next.pages.stream()).toList();
     return new ShardMapDelta(next.schema, since, next.version, next.counters, both, true);
   }
 

@@ -88,7 +88,7 @@ final class ShardMapFeed {
 
   /** Tells followers of heirs at once, and ahead of the state. The numbers rise. */
   void hint(long number, List<MapEntry> heirs) {
-    ByteString page = PackedPage.hint(heirs);
+    ByteString page = PackedMapPage.hint(heirs);
     long lastEpoch = heirs.stream().mapToLong(MapEntry::epoch).max().orElse(0);
     synchronized (this) {
       hints.add(number, lastEpoch, page);

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** A page of a shard map, which is packed once for all who are sent it. For any thread. */
-final class PackedPage {
+final class PackedMapPage {
   /** By rows, with keys, and before it is compressed. */
   private static final int PAGE_BYTES = 384 << 10;
 
@@ -29,22 +29,22 @@ final class PackedPage {
   /** Only older clients and listings need this. */
   private final Supplier<ByteString> inRows = Suppliers.memoize(() -> MapPages.pack(page(false)));
 
-  private PackedPage(List<MapEntry> entries, int weight, boolean byId) {
+  private PackedMapPage(List<MapEntry> entries, int weight, boolean byId) {
     this.entries = List.copyOf(entries);
     this.weight = weight;
     inColumns = MapPages.packInColumns(page(byId));
   }
 
   /** With {@code byId}, the shards are named to followers who know their ranges already. */
-  static List<PackedPage> of(List<MapEntry> entries, boolean byId) {
-    var pages = new ArrayList<PackedPage>();
+  static List<PackedMapPage> of(List<MapEntry> entries, boolean byId) {
+    var pages = new ArrayList<PackedMapPage>();
     int first = 0;
     int bytes = 0;
     for (int i = 0; i < entries.size(); i++) {
       var range = entries.get(i).range();
       bytes += BYTES_BESIDE_KEYS + range.start().bytes().length + range.end().bytes().length;
       if (bytes >= PAGE_BYTES || i == entries.size() - 1) {
-        pages.add(new PackedPage(entries.subList(first, i + 1), bytes, byId));
+        pages.add(new PackedMapPage(entries.subList(first, i + 1), bytes, byId));
         first = i + 1;
         bytes = 0;
       }
@@ -54,7 +54,7 @@ final class PackedPage {
 
   /** One page by id, whatever its size. It looks at no key, which would be a cache miss each. */
   static ByteString hint(List<MapEntry> entries) {
-    return new PackedPage(entries, 0, true).inColumns;
+    return new PackedMapPage(entries, 0, true).inColumns;
   }
 
   ByteString bytes(boolean columns) {
