@@ -79,6 +79,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [What was hidden for its age never comes back](horizons.md)
 - [Which ways of confirming a read are safe](confirming-reads.md)
 - [A server's requests, without changing threads](server-request-path.md)
+- [Writes, from the caller to three disks: a second pass](write-path-second-pass.md)
 - [Rows that do not fit in one reply](wide-rows.md)
 - [Overload that outlasted its cause, and the scheduler that replaced the gates](server-scheduler.md)
 - [One budget of memory](server-memory-budget.md)

@@ -170,3 +170,5 @@ With those two checks, all 30 that a simulation checks were run again at `139071
 
 All 36 were run at `000e8d0e`, each with its own check, and all were caught. That was before the fixes that followed the testers' finds. The slowest in the simulation was `heir-does-not-wait`, at 554 s on three busy cores.
 We did not run the same seeds without the bugs at that commit.
+
+With small appends sent as calls, chaos caught `ack-before-sync` in 485 s, so 270 s is too short a wait for it. For a quick verdict, add `drill simulation --file-service --seed 0 --seeds 100 --failures 1` to the command. That caught it in 8 s.
