@@ -48,6 +48,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Deciding that a server is dead](coordinator-failure-detection.md)
 - [Finding a lost rack in 0.2 s](detecting-a-lost-rack.md)
 - [What the file service does when a rack falls silent](storage-and-a-lost-rack.md)
+- [Sealing before the verdict, and storage's other waits](preparing-the-fence.md)
 - [Ten causes of death, one rule](coordinator-symptoms.md)
 - [Sharing out a recovery](coordinator-recovery.md)
 - [Coordinator: how long a restart takes](coordinator-restart.md)
