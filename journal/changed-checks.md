@@ -250,6 +250,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ArchitectureTest`, `MutualTlsTest`, `EveryPort` | | Name the new modules and methods | As strict |
 | `MonthsSimulation`, what is not counted | Left out `state.Incarnation`, which the last 256 recoveries hold. The class was renamed, so it was counted, and passed or failed by the schedule (68 rising to 80) | Leaves out `state.IncarnationId` | Not yet checked. It restores the check from before the rename |
 | `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | Not yet judged independently. Every such write now waits for a file node's clock instead, which this check does not count |
+| `LayoutTest` | A large cluster's processes were started with `nice` | They have the options that set their threads' priorities | Not yet judged independently |
+| The planted bug `hide-before-logging` | | The same lines, among new neighbours | It applies, and was not run again |
 | `SnapshotRun`, `SnapshotTrial` | One class each | Their shared parts are `TrialRun` and `PatientOperator` | The same calls and draws |
 | `ClusterScenario` | No leftovers | The same, but for the one staged load that a trial of `AttachFiles` sets up without its operation | As strict. `TransferCrashTest` has both operations |
 | The shard's `ModelTest`, `PushdownTest`, the drills' model | No filters on keys or values | Draw them, and `getAll` | Not yet judged independently. The first two draw other cases from the same seeds. In the drills a third of the reads are narrowed, by a generator of their own, and those without values are checked only by timestamps and counts |
