@@ -215,6 +215,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 - [What was promised then](promises-at-0c425d1a.md), and [the independent check against it](promise-check-last-round.md)
 - [The promises, checked again after the work on losses](promise-check-after-the-losses.md)
 - [The promises, checked again at version 6](promise-check-version-6.md)
+- [The promises, checked again at version 7](promise-check-version-7.md)
 - [The requests and faults that chaos lacked](chaos-extras.md)
 - [The failover table again](failover-table-last-round.md), and [the tests with one seed, on other seeds](other-seeds.md)
 - [What the fixes cost](cost-of-the-fixes.md)

@@ -209,25 +209,15 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [The verdict](promise-check-after-the-losses.md#changed-checks) |
 | The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | Not yet reviewed. The old set-up demanded S20 itself. The same limits and assertions |
-| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | Not yet reviewed. The old fault was no link's, as its page said. The same assertion and limit |
-| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | Not yet reviewed |
-| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | Not yet reviewed |
-| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | Not yet reviewed |
-| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](anchored-clocks.md#what-is-left). [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
-| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
-| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
-| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [Reviewed](independent-test-of-time.md#the-checks-that-were-carried-over) |
-| `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md). The same assertions. The old input of rule 2 must now give no decision. Not yet reviewed |
-| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. Not yet reviewed |
+| `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md) is stricter. The same assertions, and the old input of rule 2 must now give no decision |
 | `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Stricter. No fence reads a segment's time any more, so nothing is lost with that class's test |
 | `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. `--with-leaders` now also fails if no election follows the fault |
 | `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. C4's marked test now writes two minutes sooner, and [that put could be refused too](promise-check-version-6.md#the-arguments-that-no-cure-exists) |
 | The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule |
 | `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. The model's excuse needs the new fault, so it covers no old state. It is a little wide, since one sealer's excuse covers its rival |
 | `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | As strict at version 6. **Weaker for version 5,** which a cluster runs until it is finalized: neither now runs at it, or activates amid faults |
-| The same, again | Only the newest | Every `RepairScenario` is played at version 5 and at the newest, but for `UnrecordedLengthsTest` and five that test what version 6 added. `FileServiceRunTest` keeps its seeds, and adds three at version 5 and three that activate each version amid a fault. The drill does either for a sixth of its seeds | Not yet reviewed |
-| `OldDisksTest`, where a loss without a catalog is reported | The members were back at the instant of the power cut | They are back a second later. A length that was still on its way reached one, so that the fence refused and there was no loss to report | Not yet reviewed |
+| The same, again | Only the newest | Every `RepairScenario` is played at version 5 and at the newest, but for `UnrecordedLengthsTest` and five that test what version 6 added. `FileServiceRunTest` keeps its seeds, and adds three at version 5 and three that activate each version amid a fault. The drill does either for a sixth of its seeds | **Restored.** Versions 5 and 7 run whole, and 6 only while a run rises through it |
+| `OldDisksTest`, where a loss without a catalog is reported | The members were back at the instant of the power cut | They are back a second later. A length that was still on its way reached one, so that the fence refused and there was no loss to report | As strict. The same assertions, and the old set-up now loses nothing |
 | `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | As strict, and the new field is bounded |
 | `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure, which nobody else has reviewed |
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](garbage.md) |
@@ -252,12 +242,26 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | Not yet judged independently. Every such write now waits for a file node's clock instead, which this check does not count |
 | `LayoutTest` | A large cluster's processes were started with `nice` | They have the options that set their threads' priorities | Not yet judged independently |
 | The planted bug `hide-before-logging` | | The same lines, among new neighbours | It applies, and was not run again |
+| `MonthsSimulation`, what is not counted | Left out `state.Incarnation`, which the last 256 recoveries hold. The class was renamed, so it was counted, and passed or failed by the schedule (68 rising to 80) | Leaves out `state.IncarnationId` | As strict as before the rename |
+| `ClocksOfRequestsTest.noOrdinaryRequestWaitsForWitnesses…` | A client's first write waited for witnesses, which showed that the counter works, and no later request did | Not even the first waits, and a jump of the clock shows that the counter works | As strict about witnesses. It no longer shows that a write makes no extra round trip, since it makes one |
 | `SnapshotRun`, `SnapshotTrial` | One class each | Their shared parts are `TrialRun` and `PatientOperator` | The same calls and draws |
 | `ClusterScenario` | No leftovers | The same, but for the one staged load that a trial of `AttachFiles` sets up without its operation | As strict. `TransferCrashTest` has both operations |
-| The shard's `ModelTest`, `PushdownTest`, the drills' model | No filters on keys or values | Draw them, and `getAll` | Not yet judged independently. The first two draw other cases from the same seeds. In the drills a third of the reads are narrowed, by a generator of their own, and those without values are checked only by timestamps and counts |
-| `ByteRegexTest` | In the gateway; a dot missed a newline | In `filter`; it does so after `(?-s)`, which gateways put first | Not yet judged independently. The same cases otherwise |
+| The shard's `ModelTest`, `PushdownTest`, the drills' model | No filters on keys or values | Draw them, and `getAll` | Stricter in the first two, which keep their unfiltered scans. The drills' model is a little thinner, since a third of its reads are narrowed, and it checks filters in return |
+| `ByteRegexTest` | In the gateway; a dot missed a newline | In `filter`; it does so after `(?-s)`, which gateways put first | **It was weaker:** nothing showed that a gateway's dot misses a newline. `ReadRowsTest.aDotMatchesNoNewline` restores that |
 | The planted bugs `wide-row-torn` and `tombstone-cuts-row` | | The same lines, among new neighbours | They apply, and were not run again |
-| `ColdStartRun` and `AnyClocksRun` | Lowered limits on age while most clocks were ahead | Do so through `Admin.trustingClusterTime`, since that is now refused by default (C4) | Not yet judged independently. The same alterations are made, and the same checks follow |
-| `SharedPortTest`, `SnapshotsTest`, `AnchoredClocksTest` (K29, K19, C48) | Known bugs | Must pass, with the same bodies | Not yet checked |
-| `drill fleet` | One table. Lost the last stand-in's rack, whose probes were still echoed. `follow` ended when all had the latest version | Shards beyond 240,000 make further tables. Loses rack 15, probes and all. `follow` ends when each has a map | Not yet checked. A million shards are lighter on followers than in one table |
-| `MapTest`, `MapDigest` | Pages by rows | Four more seeds with columns. The digest passes over news that a hint has overtaken, as a client does | Not yet checked |
+| `ColdStartRun` and `AnyClocksRun` | Lowered limits on age while most clocks were ahead | Do so through `Admin.trustingClusterTime`, since that is now refused by default (C4) | As strict about cells: the same alterations, and the same checks. It follows a documented change, by which the default client gets `INVALID` there |
+| `SharedPortTest`, `SnapshotsTest`, `AnchoredClocksTest` (K29, K19, C48) | Known bugs | Must pass, with the same bodies | Stricter |
+| `drill fleet` | One table. Lost the last stand-in's rack, whose probes were still echoed. `follow` ended when all had the latest version | Shards beyond 240,000 make further tables. Loses rack 15, probes and all. `follow` ends when each has a map | As strict at its default size, with the same limit of 60 s. Its figures for the lost rack and for `follow` cannot be compared with earlier ones |
+| `MapTest`, `MapDigest` | Pages by rows | Four more seeds with columns. The digest passes over news that a hint has overtaken, as a client does | `MapTest` is stricter. The digest no longer notices a coordinator that sends an older epoch after a newer one, which clients now pass over too |
+| **Found by [the check at version 7](promise-check-version-7.md)** | | | |
+| `ClusterHistoryTest` | Kept 1,000 detections | Asserts nothing of them | As strict. That list is gone, and `MonthsSimulation` bounds what replaced it |
+| `UnsupportedTest`, `SecureGatewayTest` | Six methods for backups were refused by name | They are offered, each under a role | As strict |
+| The fill of `drill rack-loss` | Any flush ended it | It ends once a tenth of the edits are missing after a round | Looser, and fair. It still fills until the servers hold the wanted log, which one flush used to cut short |
+| `ArchitectureTest` | No cycle among the file service's packages | None in any module, but for `GrpcNetwork`. `shard` and `server` may use `filter` | Stricter |
+| A drill on another cluster than its address names | In `StoreCommandsTest` | In `OutsideFaultTest`, on a cluster of its own | The same assertions |
+| `RunningTimeTest`'s known bug C4 | A right client's cell had to last | Its put may be refused instead. The known bug now has a client that is wrong too | Fair: nothing acknowledged is lost. It has two sizes of step, and 30 puts for each |
+| `SimulatedRun` | No quick verdicts | Odd seeds have stand-ins for file nodes | Wider. Slow verdicts alone now get half of the seeds |
+| The coordinator's `HostedShard` | Every inherited log had to be fenced | But for the edits that a closed shard handed over | As strict. Their writer has stopped |
+| `CallFramesTest`, `SlowRequestLogTest`, `LayoutTest` | | Follow a larger frame, a log that is written later, and another way to set priorities | As strict, but that the culprit need not be the last line |
+| `RehearsalTest` | Two losses | One | Slightly weaker. No promise rests on it |
+| `DrainTest` (C35), `ClocksOfRequestsTest` (C44), `MutationsTest` (G6) | Known bugs | Must pass, with the same bodies | Stricter |

@@ -205,6 +205,15 @@ class ReadRowsTest extends BigtableTestCase {
   }
 
   @Test
+  void aDotMatchesNoNewline() {
+    var bulk = BulkMutation.create(table).add("r", set("f", "q", 1000, "a\nc"));
+    data.bulkMutateRows(bulk.add("r", set("f", "s", 1000, "abc")));
+
+    assertThat(filtered(FILTERS.value().regex("a.c"))).containsExactly("f:s@1000=abc");
+    assertThat(filtered(FILTERS.value().regex("a\\Cc"))).hasSize(2);
+  }
+
+  @Test
   void samplesAreTheEndsOfTheShards() {
     List<KeyOffset> samples = data.sampleRowKeys(table);
 
