@@ -15,7 +15,9 @@ These are single runs on an idle machine of 32 cores, with processor time over a
 
 Our first worth was what a sleep costs, so that polling could never lose. It gained nothing: every wait holds another loop's sleep, so no loop finds it worth being the first to stay awake.
 
-We ship 200 µs. At 1,000 a single caller keeps ten cores busy, and so would a server's ordinary 3,333 writes a second. That setting is the only one that beats HBase for a lone caller, and `-Drefloat.pollMicros=1000` gives it.
+We ship 200 µs, with a longest poll of 400 and the three rules below. **That combination has not been timed on an idle machine.** Forced on where four cores were overloaded, with TLS, it gave 6,900 gets a second against 7,200, and a lone caller 1,200 against 2,100, in one run each.
+
+At 1,000 a single caller keeps ten cores busy, and so would a server's ordinary 3,333 writes a second. That setting is the only one that beats HBase for a lone caller, and `-Drefloat.pollMicros=1000` gives it.
 **Polling is not free.** Gets and scans cost up to a quarter more processor time, and scans gain little, since they are bound by the server's work.
 
 Three rules keep it from machines that need their processors:
