@@ -183,6 +183,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Checking the whole data model against a simple one](checking-the-data-model.md)
 - [A hostile client](hostile-client.md)
 - [An independent test of plain use and the gateway](independent-test-of-plain-use.md)
+- [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
 - [An independent test of the cluster's time](independent-test-of-time.md)
 - [An independent hunt for wrong answers](independent-hunt-answers.md)
 - [Fuzzing the decoders](fuzzing.md)
