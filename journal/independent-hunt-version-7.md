@@ -37,7 +37,7 @@ All but the last row ran on real processes: four racks, each with a server and a
 | `import` against `import --bulk`, then `snapshot export` of each, and a bulk import of that. The lines had escapes, repeated versions, and picked, expired and future timestamps | 30,000 lines, five equal outputs |
 | A table of 8,194 shards, with the coordinator killed 1.5 s after the submission. It may have been complete by then | no gap, and 20,000 rows read back |
 | The gateway's filters, row sets and predicates, after the fix | 536 filters |
-| `drill simulation` from seed 1798725613, and `--only snapshots` from 1826095814 | 12 seeds with 182 handovers and 13 quick verdicts; 10 seeds |
+| `drill simulation` from seed 1798725613, `--only snapshots` from 1826095814, and `--file-service` from 1541571931 | 12 seeds with 182 handovers and 13 quick verdicts; 10 seeds; 10 seeds |
 
 ## Wrong guesses
 
@@ -52,4 +52,3 @@ All but the last row ran on real processes: four racks, each with a server and a
 - A cut network on real processes. Whether the short pauses led to seals on suspicion was not counted.
 - Creating, restoring and expiring the gateway's backups, which were only read. Replay on two threads ran only on short logs.
 - Bulk loads that spill more than once, or that several clients join. A kill during an export.
-- `drill simulation --file-service` from seed 1541571931 was stopped for want of time, with no verdict.
