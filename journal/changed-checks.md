@@ -265,3 +265,5 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `CallFramesTest`, `SlowRequestLogTest`, `LayoutTest` | | Follow a larger frame, a log that is written later, and another way to set priorities | As strict, but that the culprit need not be the last line |
 | `RehearsalTest` | Two losses | One | Slightly weaker. No promise rests on it |
 | `DrainTest` (C35), `ClocksOfRequestsTest` (C44), `MutationsTest` (G6) | Known bugs | Must pass, with the same bodies | Stricter |
+| `ColdStartRun` and `AnyClocksRun` | Lowered limits on age while most clocks were ahead | Do so through `Admin.trustingClusterTime`, since that is now refused by default (C4) | Not yet judged independently. The same alterations are made, and the same checks follow |
+| `StoreCommandsTest.aBadRequestGetsOneClearLineAndChangesNothing` | Demanded the same unflushed bytes after a refused increment, which logs its outcome. It passed only while no heartbeat came between | Waits for that outcome, and demands the same bytes after all the other bad requests. The cells are compared as before | Not yet checked |

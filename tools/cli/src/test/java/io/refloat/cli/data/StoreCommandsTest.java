@@ -452,17 +452,15 @@ class StoreCommandsTest {
   void aBadRequestGetsOneClearLineAndChangesNothing() throws IOException {
     succeed("table create strict --family m --shards 2");
     succeed("put strict row m:text hello");
-    // The coordinator hears of the put's bytes only with a later heartbeat.
-    JsonNode before = shards("strict");
-    while (before.get(1).get("unflushed_bytes").asLong() == 0) {
-      before = shards("strict");
-    }
+    // A refused increment logs its outcome, and the coordinator hears of bytes only by heartbeats.
+    JsonNode written = shardsOnceGrown("strict", 0);
+    fail("increment strict row m:text 1", "counter");
+    JsonNode before = shardsOnceGrown("strict", written.get(1).get("unflushed_bytes").asLong());
 
     fail("put nowhere row m:q v", "no table 'nowhere'");
     fail("put strict row x:q v", "family");
     fail("put strict row m v", "FAMILY:QUALIFIER");
     fail("put strict " + "k".repeat(5_000) + " m:q v", "at most 4096 bytes");
-    fail("increment strict row m:text 1", "counter");
     fail("table create strict --family m", "already exists");
     fail("table create ../up --family m", "name");
     fail("table drop strict", "--yes");
@@ -645,6 +643,14 @@ class StoreCommandsTest {
         .containsExactly("false", "true", "true");
     fail("auto off everything", "none of");
     succeed("auto on balance");
+  }
+
+  private static JsonNode shardsOnceGrown(String table, long unflushedBytes) throws IOException {
+    JsonNode shards = shards(table);
+    while (shards.get(1).get("unflushed_bytes").asLong() <= unflushedBytes) {
+      shards = shards(table);
+    }
+    return shards;
   }
 
   private static JsonNode shards(String table) throws IOException {

@@ -1,5 +1,8 @@
 package io.refloat.cli.upgrade;
 
+import static java.util.Objects.requireNonNull;
+import io.refloat.client.ShardInfo;
+import io.refloat.client.BulkLoad;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
 import com.google.common.primitives.Longs;
@@ -24,6 +27,7 @@ import java.util.stream.Stream;
  */
 record FixtureCopies(RefloatClient client, Path folder) {
   private static final String SERIES = "series";
+  private static final String CUT = "series-cut";
   private static final long FIRST_POINT_MICROS = 1_600_000_000_000_000L;
 
   void write() {
@@ -45,10 +49,25 @@ record FixtureCopies(RefloatClient client, Path folder) {
     admin.run(OperationRequest.compactTable(SERIES));
     admin.run(OperationRequest.createSnapshot(SERIES, "kept"));
     admin.run(OperationRequest.createBackup(SERIES, "kept", backups().toString()));
-    admin.run(OperationRequest.cloneTable("kept", "series-cut"));
-    admin.run(OperationRequest.deletePrefix("series-cut", copyFromUtf8("host-2")));
+    admin.run(OperationRequest.cloneTable("kept", CUT));
+    admin.run(OperationRequest.deletePrefix(CUT, copyFromUtf8("host-2")));
     admin.run(OperationRequest.cloneTable("kept", "dropped"));
     admin.run(OperationRequest.dropTable("dropped"));
+  }
+
+  /** From version 7 on: a bulk load, one that is never attached, and edits that a move hands over. */
+  void loadAndMove() {
+    try (BulkLoad load = client.beginBulkLoad(CUT)) {
+      load.put("loaded", "m", "q", "attached").commit();
+    }
+    var _ = client.beginBulkLoad(CUT).put("staged", "m", "q", "gone").writeFiles();
+    Admin admin = client.admin();
+    ShardInfo shard = admin.shards(CUT).getFirst();
+    String to = requireNonNull(shard.server()).getName().equals("server-1") ? "server-2" : "server-1";
+    long move = admin.submit(OperationRequest.moveShard(CUT, shard.start(), to));
+    while (!Admin.hasEnded(admin.operation(move))) {
+      client.table(CUT).increment(copyFromUtf8("moving"), "m", ByteString.EMPTY, 1);
+    }
   }
 
   boolean arePresent() {

@@ -96,6 +96,7 @@ final class FixtureWriter {
       List<String> inTail = cells.write(client, "tail", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "tail");
       awaitExpiry(client);
+      new FixtureCopies(client, folder).loadAndMove();
       List<String> listing = FixtureArchive.listingOf(client);
       cells.check(listing);
       crashAmidASplitAndARecovery(cluster, client.admin());
