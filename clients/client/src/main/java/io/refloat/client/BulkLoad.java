@@ -25,8 +25,8 @@ import java.util.function.IntConsumer;
 /**
  * Loads many cells into a table as files, past the log. They may be put in any order, and be more
  * than fit in memory. None shows before {@link #commit}, and then all do at one instant. For one
- * thread. Failures are {@link RefloatException}s, or {@link UncheckedIOException}s of the folder
- * {@code java.io.tmpdir}, where the cells are sorted.
+ * thread. Failures are {@link RefloatException}s, or {@link java.io.UncheckedIOException}s of the
+ * folder {@code java.io.tmpdir}, where the cells are sorted.
  *
  * <p>To share the work, let other threads or processes {@linkplain RefloatClient#joinBulkLoad join}
  * the load. Each calls {@link #writeFiles}, and one commits the files of all.

@@ -1,24 +1,25 @@
 package io.refloat.cli.upgrade;
 
-import static java.util.Objects.requireNonNull;
-import io.refloat.client.ShardInfo;
-import io.refloat.client.BulkLoad;
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
+import io.refloat.client.ShardInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -55,15 +56,26 @@ record FixtureCopies(RefloatClient client, Path folder) {
     admin.run(OperationRequest.dropTable("dropped"));
   }
 
-  /** From version 7 on: a bulk load, one that is never attached, and edits that a move hands over. */
-  void loadAndMove() {
+  /** From version 7 on: a bulk load, and one that is never attached. */
+  void load() {
     try (BulkLoad load = client.beginBulkLoad(CUT)) {
       load.put("loaded", "m", "q", "attached").commit();
     }
     var _ = client.beginBulkLoad(CUT).put("staged", "m", "q", "gone").writeFiles();
+  }
+
+  /** From version 7 on: a compressed entry of a log, and edits that a move hands over. */
+  void writeBatchAndMove() {
+    client
+        .table(CUT)
+        .writeAll(
+            IntStream.range(0, 200)
+                .mapToObj(it -> RowChange.of("tiny-" + it).put("m", "q", "1"))
+                .toList());
     Admin admin = client.admin();
     ShardInfo shard = admin.shards(CUT).getFirst();
-    String to = requireNonNull(shard.server()).getName().equals("server-1") ? "server-2" : "server-1";
+    String to =
+        requireNonNull(shard.server()).getName().equals("server-1") ? "server-2" : "server-1";
     long move = admin.submit(OperationRequest.moveShard(CUT, shard.start(), to));
     while (!Admin.hasEnded(admin.operation(move))) {
       client.table(CUT).increment(copyFromUtf8("moving"), "m", ByteString.EMPTY, 1);

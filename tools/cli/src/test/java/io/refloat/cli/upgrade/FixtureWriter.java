@@ -89,6 +89,7 @@ final class FixtureWriter {
       // For some minutes after a step, even a brief limit hides nothing that is new.
       cells.writeBrief(client);
       awaitExpiry(client);
+      new FixtureCopies(client, folder).load();
       List<String> inRuns = cells.write(client, "runs", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "runs");
       cells.writeLarge(client, "runs");
@@ -96,7 +97,7 @@ final class FixtureWriter {
       List<String> inTail = cells.write(client, "tail", Instant.now().minus(SECOND_RUN_AGO));
       FixtureCells.delete(client, "tail");
       awaitExpiry(client);
-      new FixtureCopies(client, folder).loadAndMove();
+      new FixtureCopies(client, folder).writeBatchAndMove();
       List<String> listing = FixtureArchive.listingOf(client);
       cells.check(listing);
       crashAmidASplitAndARecovery(cluster, client.admin());
