@@ -55,6 +55,24 @@ Each thread of the puts and batches read its last row back. The open loop is 64 
 
 So the first five moved the cost of the clock from witnesses to file nodes, and little else. A lone put takes five times its sync, which pointed at the changes of thread, and led to 6 to 8.
 
+A second series compared `eca08f7b` with `d19563a2`, which has all ten, and also the frames and polling loops that were built for reads. Its last three loads had only 3 s of warming and 2 s of timing, and their values were not read back.
+
+| | `eca08f7b` | `d19563a2` | target |
+|---|---|---|---|
+| Rows a second in batches, thousands | 529, 608, 664 | 625, 598, 568 | 1,430 |
+| The servers' µs for each | 20.2, 19.3, 17.6 | 13.8, 13.4, 13.8 | |
+| Puts a second from 64 threads, thousands | 13.1, 12.9, 16.4 | 19.9, 20.3, 22.3 | 44 |
+| The servers' µs for each | 388, 395, 301 | 207, 197, 198 | |
+| The file nodes' | 205, 207, 163 | 307, 293, 239 | |
+| Open loop: the servers' µs for each | 569, 556, 538 | 252, 219, 220 | 185 |
+| The file nodes' | 122, 122, 116 | 216, 218, 210 | |
+| Its median and p99, ms | 5.3, 13; 5.7, 30; 4.6, 35 | 3.3, 37; 2.8, 15; 3.2, 28 | |
+| Increments from 64 threads, thousands | 11.9, 12.3, 15.9 | 20.5, 22.9, 23.4 | |
+| Conditional puts, thousands | 13.8, 14.0, 17.2 | 17.7, 23.6, 20.2 | |
+| Values of 1 MB from 8 threads | 170, 183, 223 | 206, 244, 241 | |
+
+**All three targets are missed.** Puts are only some 6% quicker than at version 6, and cost the file nodes 70% more, probably since their loops now poll. We had expected far more of 6 to 8. The disk is now busy for 92 to 94% of the time under these puts.
+
 ## The compressed log
 
 `LogEntryCodec` packs an entry of 2 KB or more with LZ4, if that saves a third. After a miss it passes over 64 entries, so random values cost next to nothing. Runs were compressed already, as every sorted file is.
@@ -62,7 +80,7 @@ So the first five moved the cost of the clock from witnesses to file nodes, and 
 A recovery sets memory aside by the stored size of a log, before it has read any. To tell it the full size would have changed the catalog's records, the locators and the coordinator's.
 Instead an entry is padded to a third of its size, the recovery allows for three times, and the file service ends a segment by its full size. With that cap, Zstandard could gain little more, so we did not try it.
 
-In `drill steady --shape tiny --rows metrics --measure 30s`, seed 21, file nodes wrote 10.07 bytes for each client byte before and 7.25 after, against a target of 8. Those are single runs, too short for compaction to be steady.
+In `drill steady --shape tiny --rows metrics --measure 30s`, seed 21, file nodes wrote 10.07 bytes for each client byte before and 7.25 after, against a target of 8. With seed 22 and 120 s they wrote 6.98, and all roles 7.48. Those are single runs, too short for compaction to be steady.
 At Tidewell's own rate an append is only a few pages, so rounding will take back part of the gain.
 
 ## The gateway
