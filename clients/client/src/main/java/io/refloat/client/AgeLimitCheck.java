@@ -1,6 +1,5 @@
 package io.refloat.client;
 
-
 import io.refloat.environment.Environment;
 import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.ListTablesReply;

@@ -18,6 +18,7 @@ final class PackedMapPage {
   private static final int PAGE_BYTES = 384 << 10;
 
   private static final int BYTES_BESIDE_KEYS = 24;
+  private static final int ORDINARY_ENTRY_BYTES = 256;
 
   final List<MapEntry> entries;
 
@@ -55,6 +56,11 @@ final class PackedMapPage {
   /** One page by id, whatever its size. It looks at no key, which would be a cache miss each. */
   static ByteString hint(List<MapEntry> entries) {
     return new PackedMapPage(entries, 0, true).inColumns;
+  }
+
+  /** Long keys can pack into nearly nothing, and still take this much of the client's memory. */
+  int bytesOfLongKeys() {
+    return weight - ORDINARY_ENTRY_BYTES * entries.size();
   }
 
   ByteString bytes(boolean columns) {

@@ -63,9 +63,9 @@ record ShardMapDelta(
         WatchMapReply.newBuilder().setSchema(schema).setVersion(version).setWhole(isWhole());
     int next = firstPage;
     for (int bytes = 0; next < pages.size() && bytes < REPLY_BYTES; next++) {
-      var page = pages.get(next).bytes(columns);
-      reply.addPages(page);
-      bytes += page.size();
+      PackedMapPage page = pages.get(next);
+      reply.addPages(page.bytes(columns));
+      bytes += Math.max(page.bytes(columns).size(), page.bytesOfLongKeys());
     }
     if (next < pages.size()) {
       reply.getRestBuilder().setPage(next);
