@@ -47,3 +47,36 @@ Reading that code showed a second fault, which this cluster was too small to mee
 
 The first run, seed 8101, ended before its fault. Three hot shards had flushed, as shards now may for their reads or garbage, and the drill took any flush for a wrong setting. It now compares the edits that are unflushed with those that it wrote.
 Its check that the whole log is there at the fault is unchanged.
+
+## With the rehearsal, early commands and seals on suspicion
+
+This is `9881163b`, with seed 8103, on other machines of the same sizes. All 71 million writes were checked. The two losses took **2.54 and 1.58 s**. In the first, nine tenths of the shards were back after 1.23 s, and the active coordinator's start-up cache was unfinished.
+
+**Two healthy servers were evicted** before the first loss. Their machine, which was a rack by itself, had been suspected three times in 40 s, and then stayed silent for 166 ms. Their shards were back within 0.9 s of the verdict.
+A limit that grows with each machine's own suspicions would have spared it, and would delay that machine's real loss. We did not build it on one event.
+
+### The tail crossed the network fourteen times
+
+In the second loss the heirs took from 0.57 to 1.11 s to read the logs, though the two tails had only 4 MB. Each of a log's fourteen heirs read all of it, so a file node that had a tail sent up to 30 MB.
+[An earlier trial on one machine](recovery-opening.md#what-failed) had found splitters useless for short tails, since loopback carries that for nothing.
+
+| option | bytes for a tail of 2 MB | |
+|---|---|---|
+| Heirs read different copies | 28 MB, from two machines | Not built |
+| Split ahead twice as often | 14 MB | Not built. It costs every server more all day |
+| **One survivor reads a tail of over 128 KB, and hands each heir its own edits** | 4 MB | Chosen. Heirs ask it for no edits on suspicion, which starts its read and opens the connection |
+
+`RackBlackoutTest` counts the bytes that are read: with the old limit, four heirs read 2.1 MB of two tails that had 0.5 MB. **Its gain in time was not measured alone.** On one machine it may be a loss, as it adds a hop. `--short-tail-kb 16384` gives the old behaviour.
+
+## With that, smaller blocks in runs, batched reads and a compressed log
+
+One loss, with seed 8104, took **1.07 s**: 0.19 to detect, 0.05 to fence, 0.26 to read the logs, 0.32 to open, and 0.25 for the clients. Two machines had a profiler attached.
+**That run's writes were not checked,** because we were late with its second fault, and the drill gave up after ten minutes. Each of the three clusters had other machines, whose speed differs up to twofold.
+
+The machines were about 60% busy before the fault, of which the JVMs had a third and the tunnel most of the rest, and 85 to 100% during the recovery. In the 1.25 s after the fault, a machine's two servers added 380 ms of compiling and about as much work on virtual threads.
+So the rehearsal has not ended the optimising compiler's part. Large local clusters give compilers a low priority, and `machine up` does not yet.
+
+## What is not answered
+
+No cluster has had data at rest at its fault, both leaders in its lost rack, zones, thousands of connections, or 600 servers. The longest watch on healthy racks was 21 minutes, and not half an hour.
+Dropping all machines' page caches at once stalls them for up to 0.2 s, which stretches the detector's limit for some seconds, so do it 20 s before a fault. The three clusters took 81 core-hours.
