@@ -6,7 +6,8 @@ and a record of what clients sent and got back, held against each promise by a j
 ## What failed
 
 - **Each of the four new cures had a neighbouring case** that lost a cell or gave a wrong timestamp. All four [are cured](#the-cures-and-what-is-left).
-- **Runs on starved cores broke the 60 s,** and the new rehearsal of recoveries [was one cause](#the-outages).
+- **Four narrower cases have a known cure that is not built:** two of C4, one of C48, and one of K34, whose cure is partial.
+- **Four of the first five runs broke the 60 s,** on starved cores. The new rehearsal of recoveries [was one cause](#the-outages). All eight runs that ended after its fix held, one with only a second to spare.
 
 No recorded run lost a write or gave a wrong answer.
 
@@ -20,6 +21,20 @@ The first attempts, at `b8780fba`, ran nothing, because that commit does not com
 | `dff93c1e` | `racks` | 503493990 | 4, shared at first | 72,599 | 22 | 85.8 s | **Broke** "back within 60 s", with it "recovery waits for no lock", and "serving needs no coordinator" |
 | `cb799b0c` | `power` | 652421535 | 4, shared | 29,379 | 4 | 79.2 s | **Broke** the 60 s, after two cold starts |
 | `cb799b0c` | `storms` | 883092164 | 4, shared | 96,164 | 102 | 42.0 s | held |
+| `c448caac` | `clocks` | 750195010 | 4, shared | 29,323 | 28 | 265.8 s | **Broke** the 60 s. The catalog had no leader for minutes, and the last scan timed out |
+| `c448caac` | `one-host` | 59696176 | 3, one shared | 14,053 | 9 | 166.3 s | **Broke** the 60 s. The last scan timed out |
+| `fbc15dc3` | `power` | 652421535 | 3 | 65,651 | 4 | 63.9 s | held |
+| `fbc15dc3` | `gateway` | 808101845 | 4 | 90,573 | 16 | 43.0 s | held |
+| `fbc15dc3` | `one-host` | 480888947 | 3 | 150,922 | 14 | 35.6 s | held |
+| `fbc15dc3` | `heirs` | 628311922 | 3 | 103,461 | 10 | 31.3 s | held |
+| `fbc15dc3` | `pairs` | 467849556 | 4 | 125,505 | 31 | 7.3 s | held |
+| `fbc15dc3` | `storms` | 530602175 | 3 | 87,353 | 115 | 29.9 s | held |
+| `fbc15dc3` | `power` | 418197849 | 3 | 89,162 | 5 | 53.7 s | held |
+| `fbc15dc3` | `racks` | 964278577 | 4 | 116,891 | 27 | 23.5 s | held. This seed took 113.4 s at version 6, and 79.9 s in a developer's run at `c448caac` |
+
+Where the last scan timed out, a loss in the last power cut would not have been seen. After `fbc15dc3` the nodes changed only in how a map's reply counts long keys, and no run has that.
+Runs of `clocks`, `disks` and `mixed` at `fbc15dc3` were stopped after two minutes to free their cores, and have no verdict. So **`clocks` has not yet held at version 7.**
+`full`, `partitions`, `big`, `few-clocks` and `starved` were not run, and of the four seeds that failed here only that of `power` was repeated.
 
 ### The outages
 
@@ -33,6 +48,9 @@ In `racks` one server rehearsed for 131 s while it was refusing requests for lac
 | `c448caac` | 74 s | 207 s |
 
 Since `9a9793af` a rehearsal waits for an idle core. Local clusters that are small or starved turn it off, which is why the project's own fault drills had not shown this.
+
+The test suite left our cores just as that fix came in, so the runs do not say how much each gained. The seed 652421535 of `power` then ran at version 6 and at `fbc15dc3` side by side, on three cores each.
+They started in 26.5 and 28.6 s, and their longest outages were 62.3 and 63.9 s. So that pair shows no regression, and no slack either, which is [T1](bug-chaos-on-two-cores-has-no-slack.md).
 
 ## What is newly promised, and what no check exercises
 
@@ -50,7 +68,7 @@ The record's load passes through the new paths for requests and recovery: frames
 | A move, split or merge hands over its last edits | The simulation, and this record | |
 | Lengths are kept while the catalog is down | `UnrecordedLengthsTest` | Real Raft and real disks |
 | Timestamps are true after a host's stop. A lone machine ages cells at its clients' rate | Tests in virtual time | Real processes |
-| A client that is behind is refused its own timestamps | `RunningTimeTest`, `CallersClockTest` | |
+| A client that is behind is refused its own timestamps | `RunningTimeTest`, `CallersClockTest` | Real processes |
 | A rehearsal harms nobody | `RehearsalTest`, and this record | Chaos, and every other drill on a small cluster |
 | Version 6 upgrades rack by rack under load | `UpgradeTest`, the fixtures | CI runs no older build |
 
@@ -58,6 +76,7 @@ The record's load passes through the new paths for requests and recovery: frames
 
 [The table](changed-checks.md) has a verdict for each, and eleven rows for changes that it had not listed. One was weaker in a way that matters, and is restored: a gateway's dot must miss a newline.
 Two developers report that `BystandersTest.mostRacks` and `SchedulingTest`'s case of a large read pass only at their own seeds. Neither test was changed.
+Ten planted patches changed. By reading, each plants the same bug under the same check, but we did not run them.
 
 ## The cures, and what is left
 
