@@ -4,9 +4,9 @@
 
 1. **Losses with a cure that is not built.** [The independent check](promise-check-version-7.md#the-cures-and-what-is-left) names them: C4 at a family's first limit and at a restore, C48 with older clients, C44 on one rack, and K34 with a client that survives.
    Speed work went on after they were named, which the rules do not allow.
-2. **Outages of over 60 s on starved cores,** in that check. The rehearsal was one cause, and now waits for an idle core, but a start also seems to cost twice version 6's processor time without it.
+2. **Outages of over 60 s on starved cores,** in that check. The rehearsal was one cause, and now waits for an idle core. Eight runs have held since, but **`clocks` has not yet held at version 7**: its one run had an outage of 266 s. Run that first.
    Once, on a machine with a load of 180, `StoreDrillsTest`'s two cases of failover waited 25 s (seed 391668259). Both clusters had begun a takeover before their faults.
-3. **The blackout is still over 1 s.** See [one machine](recovery-on-busy-processors.md) and [separate ones](separate-machines-with-quick-verdicts.md). Both leaders take 1.7 to 1.8 s, and one killed server 1.2 s.
+3. **The blackout is still over 1 s.** See [one machine](twentieth-at-version-7.md), [its profile](recovery-on-busy-processors.md) and [separate machines](separate-machines-with-quick-verdicts.md). Both leaders take 1.7 to 1.8 s, and one killed server 1.2 s.
    Two settings have not been timed alone: `--short-tail-kb`, and a low priority for compilers under `machine up`. The cluster of 600 and a real zone's loss have not been run.
 4. **Everyday requests** miss every target: [reads](reads-second-pass.md) are near HBase's rate only with polling, whose shipped setting is untimed, and puts are under half of it. File nodes use 77% more processor time for a put than at `eca08f7b`.
 5. **Bulk loads** are 3 to 4 times as quick as `import`, and not ten. Backups miss both of their targets.

@@ -78,5 +78,5 @@ So the rehearsal has not ended the optimising compiler's part. Large local clust
 
 ## What is not answered
 
-No cluster has had data at rest at its fault, both leaders in its lost rack, zones, thousands of connections, or 600 servers. The longest watch on healthy racks was 21 minutes, and not half an hour.
+No cluster has had data at rest at its fault, both leaders in its lost rack, zones, thousands of connections, or 600 servers. The longest watch on healthy racks under load was 15 minutes, on the third cluster, and not half an hour. There a healthy rack was suspected only while page caches were dropped. On the second cluster one was about every 20 s, so it depends on the hosts.
 Dropping all machines' page caches at once stalls them for up to 0.2 s, which stretches the detector's limit for some seconds, so do it 20 s before a fault. The three clusters took 81 core-hours.
