@@ -277,8 +277,15 @@ class SecureClusterTest {
   }
 
   @Test
-  void everyNodeIsReadyAndEveryMetricThatWeShipARuleOrAPanelForExists() throws Exception {
-    succeed("put t counted f:q x");
+  void everyNodeIsReadyAndEveryMetricThatWeShipARuleOrAPanelForExists() {
+    // A shard has a series only once a heartbeat has reported it as busy.
+    await().atMost(LONG).untilAsserted(this::assertThatEveryMetricExistsUnderLoad);
+  }
+
+  private void assertThatEveryMetricExistsUnderLoad() throws Exception {
+    for (int put = 0; put < 20; put++) {
+      succeed("put t counted f:q x");
+    }
     var monitor = Stranger.holding(of(AccessRole.MONITOR), of(AccessRole.MONITOR));
     var exported = new TreeSet<String>();
     for (JsonNode node : succeed("status --json").json().get("nodes")) {
