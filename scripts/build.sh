@@ -38,13 +38,14 @@ build_in_turn() {
   if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
 }
 
-# Makes the folder afresh, with the product in its lib and the drills in its lib-drill.
+# Makes the folder afresh, with the product in its lib and the drills in its lib/drill.
+# Beside lib they would change the common prefix, by which a moved start-up cache finds its jars.
 # Fault tests that start nodes themselves compile against lib alone, so that also has the shim.
 gather_build() {
   local folder=$1
-  gather_jars "$folder" drillcli && mkdir "$folder/lib-drill" || return 1
-  mv "$folder"/lib/refloat-drillcli-*.jar "$folder/lib-drill"
-  copy_jars "$folder/lib-drill" drill simulation && copy_jars "$folder/lib" cli shim
+  gather_jars "$folder" drillcli && mkdir "$folder/lib/drill" || return 1
+  mv "$folder"/lib/refloat-drillcli-*.jar "$folder/lib/drill"
+  copy_jars "$folder/lib/drill" drill simulation && copy_jars "$folder/lib" cli shim
 }
 
 # Makes the folder afresh, with a module and all that it needs in its lib.

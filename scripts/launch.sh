@@ -10,7 +10,7 @@ launch() {
   case $(locale charmap 2>&1) in '' | *' '* | ANSI_X3.4* | *ASCII) export LC_ALL=C.UTF-8 ;; esac
   [[ -t 2 ]] && terminal=true
   # Only the commands that run or list the drills load them.
-  case ${3:-} in demo | drill | bench | completion | -* | '') class_path+=":$folder/lib-drill/*" ;; esac
+  case ${3:-} in demo | drill | bench | completion | -* | '') class_path+=":$folder/lib/drill/*" ;; esac
   # Such a process is no node. It plays thousands of clients at once, some of them hostile.
   case ${3:-} in drill | bench) buffers=-XX:MaxDirectMemorySize=4g ;; esac
   # shellcheck disable=SC2086 # the options are a list of words

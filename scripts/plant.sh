@@ -38,7 +38,7 @@ plant() {
 
   head -n 1 "$patch"
   SECONDS=0
-  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -cp "$scratch/classes:$build/lib/*:$build/lib-drill/*" \
+  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -cp "$scratch/classes:$build/lib/*:$build/lib/drill/*" \
     io.refloat.cli.Main "${check[@]}" --json >"$scratch/verdict" || true
   # A check that could not start has caught nothing.
   if grep -q '"ok" *: *false' "$scratch/verdict"; then
@@ -56,5 +56,5 @@ compile_patched() {
     files+=("$scratch/$file")
   done < <(sed -n 's|^+++ b/||p' "$patch")
   (cd "$scratch" && git apply "$patch")
-  "$JAVA_HOME/bin/javac" -proc:none -nowarn -cp "$build/lib/*:$build/lib-drill/*" -d "$scratch/classes" "${files[@]}"
+  "$JAVA_HOME/bin/javac" -proc:none -nowarn -cp "$build/lib/*:$build/lib/drill/*" -d "$scratch/classes" "${files[@]}"
 }

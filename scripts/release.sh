@@ -25,8 +25,8 @@ make_release() {
 gather_release() {
   local build=$1 into=$2
   mkdir -p "$into"/{bin,scripts}
-  cp -R "$build"/{lib,lib-drill} "$root/LICENSE" "$into"
-  mv "$into"/lib/refloat-shim-*.jar "$into/lib-drill"
+  cp -R "$build"/lib "$root/LICENSE" "$into"
+  mv "$into"/lib/refloat-shim-*.jar "$into/lib/drill"
   cp "$root/scripts/released-refloat" "$into/bin/refloat"
   cp "$root"/scripts/{Export.java,jdk.sh,launch.sh,jvm.options} "$into/scripts"
   cp -R "$root"/{README.md,CHANGELOG.md,deploy,docs,examples,journal} "$into"

@@ -55,7 +55,7 @@ coordinators=$(refloat cluster up | sed -n 's/^Clients connect to //p')
 refloat cluster down >/dev/null
 
 # The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
-! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*|*drill*|*simulation*|*shim*)" || fail "an add-on is on everybody's class path"
+! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*|*drill*.jar|*simulation*|*shim*)" || fail "an add-on is on everybody's class path"
 [[ $(refloat backup list --from s3://backups 2>&1 || true) == *'-s3 archive'* ]] || fail "it does not say that S3 is not installed"
 [[ $(tar -tf "${archive%.tar.gz}-s3.tar") == */lib-s3/sdk-core-* ]] || fail "the -s3 archive lacks the SDK"
 tar -xf "${archive%.tar.gz}-gateway.tar" -C "$home" --strip-components 1

@@ -43,7 +43,7 @@ public final class Jvm {
   /** The same, without the drills that this process may have. */
   static List<String> nodeCommand(Path optionsFile) throws IOException {
     return command(
-        optionsFile, ownClassPath().filter(jar -> !jar.resolveSibling("").endsWith("lib-drill")));
+        optionsFile, ownClassPath().filter(jar -> !jar.resolveSibling("").endsWith("lib/drill")));
   }
 
   private static List<String> command(Path optionsFile, Stream<Path> classPath) throws IOException {
