@@ -54,11 +54,13 @@ public final class MonthsSimulation implements Drill {
 
   /**
    * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
-   * chart of shards offline, which reach their limits only after more days than most runs have.
+   * chart of shards offline, which reach their limits only after more days than most runs have. The
+   * block cache is bounded in bytes, which the heap's size covers, so the number of its keys
+   * follows the sizes of its blocks.
    */
   private static final Pattern NOT_COUNTED =
       Pattern.compile(
-          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point)");
+          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point|BlockCache.Key)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a
