@@ -154,7 +154,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [A quicker CI](quicker-ci.md)
 - [Where the work on losses left us](after-the-losses.md)
 - [Where quick verdicts, columns, snapshots and backups left us](after-quick-verdicts.md), with [`twentieth`](twentieth-with-quick-verdicts.md) and [everyday requests](requests-at-version-6.md)
-- [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md), with [`twentieth`](twentieth-at-version-7.md)
+- [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md), with [`twentieth`](twentieth-at-version-7.md) and [everyday requests](requests-at-version-7.md)
 - [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
 - [`twentieth` before and after the work on losses](twentieth-after-the-losses.md)
 - [Servers kept what they no longer needed](bug-servers-kept-what-they-no-longer-needed.md)

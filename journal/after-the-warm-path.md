@@ -8,7 +8,7 @@
    Once, on a machine with a load of 180, `StoreDrillsTest`'s two cases of failover waited 25 s (seed 391668259). Both clusters had begun a takeover before their faults.
 3. **The blackout is still over 1 s.** See [one machine](twentieth-at-version-7.md), [its profile](recovery-on-busy-processors.md) and [separate machines](separate-machines-with-quick-verdicts.md). Both leaders take 1.7 to 1.8 s, and one killed server 1.2 s.
    Two settings have not been timed alone: `--short-tail-kb`, and a low priority for compilers under `machine up`. The cluster of 600 and a real zone's loss have not been run.
-4. **Everyday requests** miss every target: [reads](reads-second-pass.md) are near HBase's rate only with polling, whose shipped setting is untimed, and puts are under half of it. File nodes use 77% more processor time for a put than at `eca08f7b`.
+4. **Everyday requests** [miss every target](requests-at-version-7.md): gets and scans reach 80 to 90% of HBase's rate, and puts about half. A put costs a quarter more processor time than at version 6. File nodes use 77% more processor time for a put than at `eca08f7b`.
 5. **Bulk loads** are 3 to 4 times as quick as `import`, and not ten. Backups miss both of their targets.
 6. **Tests that pass by their seed:** `BystandersTest.mostRacks…`, which hides a timer of about 170 ms, and `SchedulingTest.aLargeRead…`. Several changes to the heirs have tests that were not seen to fail without them.
 7. **Not run on this code:** a rolling upgrade from version 6; `overload` since appends share the clients' loops; `fleet` at 2,000 servers; `coordinator-restart`, so K19's 15 s are not shown; `stuck-lock --flooded-tables 400`; `lifetime`;
