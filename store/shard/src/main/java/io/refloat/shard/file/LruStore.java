@@ -9,9 +9,19 @@ import org.jspecify.annotations.Nullable;
  * library under {@link TinyLfuStore} draws random numbers of its own, which no seed can set.
  */
 final class LruStore<K> implements CacheStore<K> {
-  private final LinkedHashMap<K, byte[]> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<K, Resident> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
   private long capacity;
   private long bytes;
+
+  private static final class Resident {
+    final byte[] block;
+    final long weight;
+
+    Resident(byte[] block) {
+      this.block = block;
+      weight = CacheStore.weight(block);
+    }
+  }
 
   LruStore(long capacityBytes) {
     capacity = capacityBytes;
@@ -19,13 +29,15 @@ final class LruStore<K> implements CacheStore<K> {
 
   @Override
   public synchronized byte @Nullable [] get(K key) {
-    return oldestFirst.get(key);
+    Resident found = oldestFirst.get(key);
+    return found == null ? null : found.block;
   }
 
   @Override
   public synchronized void put(K key, byte[] block) {
-    byte[] replaced = oldestFirst.put(key, block);
-    bytes += CacheStore.weight(block) - (replaced == null ? 0 : CacheStore.weight(replaced));
+    var added = new Resident(block);
+    Resident replaced = oldestFirst.put(key, added);
+    bytes += added.weight - (replaced == null ? 0 : replaced.weight);
     evict();
   }
 
@@ -52,7 +64,7 @@ final class LruStore<K> implements CacheStore<K> {
 
   private void evict() {
     while (bytes > capacity) {
-      bytes -= CacheStore.weight(oldestFirst.pollFirstEntry().getValue());
+      bytes -= oldestFirst.pollFirstEntry().getValue().weight;
     }
   }
 }

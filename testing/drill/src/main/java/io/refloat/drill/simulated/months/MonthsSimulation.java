@@ -55,12 +55,12 @@ public final class MonthsSimulation implements Drill {
   /**
    * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
    * chart of shards offline, which reach their limits only after more days than most runs have. The
-   * block cache is bounded in bytes, which the heap's size covers, so the number of its keys
-   * follows the sizes of its blocks.
+   * block cache is bounded in bytes, which the heap's size covers, so its blocks are left out, with
+   * one key for each.
    */
   private static final Pattern NOT_COUNTED =
       Pattern.compile(
-          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point|BlockCache.Key)");
+          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|IncarnationId)|OfflineHistory.Point|LruStore.Resident)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a
@@ -179,13 +179,18 @@ public final class MonthsSimulation implements Drill {
 
   private static void measureHeap(int day, StoreOnFileService store, long files, Growth growth) {
     HeapCensus heap = HeapCensus.take();
+    long cached =
+        heap.instancesByClass().getOrDefault("io.refloat.shard.file.LruStore$Resident", 0L);
     growth.note(day, "bytes of heap", heap.bytes() - store.modelHeapBytes(), 0);
     heap.instancesByClass()
         .forEach(
             (name, count) -> {
-              long beyondFiles = count - files * FOR_EACH_FILE.getOrDefault(name, 0);
+              long unexplained =
+                  count
+                      - files * FOR_EACH_FILE.getOrDefault(name, 0)
+                      - (name.endsWith("BlockCache$Key") ? cached : 0);
               growth.note(
-                  day, INSTANCES + name, NOT_COUNTED.matcher(name).matches() ? 0 : beyondFiles, 5);
+                  day, INSTANCES + name, NOT_COUNTED.matcher(name).matches() ? 0 : unexplained, 5);
             });
   }
 }
