@@ -1,7 +1,7 @@
 # Every check that was changed since `8b81dd5`
 
 When a fault test fails, the system must change. If the test was wrong, its replacement must be as strict, and somebody who did not write the change must say so. This table has their verdicts.
-[The first two reviews](review-of-changed-checks.md) have the evidence for its first part, and list the changes of that time that only followed the code or added cases.
+[The first two reviews](runs/review-of-changed-checks.md) have the evidence for its first part, and list the changes of that time that only followed the code or added cases.
 
 | check | what it was | what it is now | who was right |
 |---|---|---|---|
@@ -28,21 +28,21 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Stricter. Both recorded runs missed targets, it has not been run since, and no test runs it. By reading, the tiny example in its help now fails, since 20 MB are not twenty caches |
 | `drill lifetime`'s orphans for each heir | 29 | 29 again. For a while it was 8 on one machine | The old check. The load had been lightened after two runs that were slow, and missed the five files a shard. With 8 that target was still missed. It is put back |
 | `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | The old check was wrong to demand that gets with time left be refused. **Stricter on answers, weaker on time:** they take 3.6 s, so the old limit fails, and the new one has a wave of reads to spare. `SchedulingTest` holds gets to their deadlines |
-| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](starved-restart.md). The old check fails: 124 changes are sent, not 800. The slow start was a part of [T1](bug-chaos-on-two-cores-has-no-slack.md), and has since been removed |
+| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](decisions/starved-restart.md). The old check fails: 124 changes are sent, not 800. The slow start was a part of [T1](bugs/chaos-on-two-cores-has-no-slack.md), and has since been removed |
 | `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |
 | `UpkeepTest`, old edits | Flushed in 12 s | In 12 s, and they must be spread | The old check. It passes, and is put back |
 | `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s |
 | `FloodTest`'s widest rows | 60 MB | Both 60 MB, and 30 MB with twice the scans | The old check. It passes, on half of the heap that it had, and is put back as a test of its own |
 | The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, the chart of shards offline, or two kinds of id | The old check was wrong for what is remembered: it fails with no leak on recoveries, the chart and shards' ids, which reach their limits only after more than 16 days. It was right for immutable lists, which pass with a wide margin, and are put back. **Weaker:** a slow leak of ids alone would be missed. Servers' ids would pass, but rise with the recoveries, from 75 to 80 where 87 are allowed |
-| The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | [The old check was wrong](bug-months-test-failed-by-chance.md): it failed with no leak. It passes with today's schedule, but that is chance, so it is not put back. The new one is stricter for objects that leak apart from files, and **weaker for files:** it notices six more, where the old one noticed four |
+| The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | [The old check was wrong](bugs/months-test-failed-by-chance.md): it failed with no leak. It passes with today's schedule, but that is chance, so it is not put back. The new one is stricter for objects that leak apart from files, and **weaker for files:** it notices six more, where the old one noticed four |
 | A move that the load asked for | Always checked | Not if the balancer may have touched its shard before the next look | The old check is wrong beside a balancer, which may rightly move that shard again. Without such an operation the new one is as strict. **A little weaker than it need be:** one that rolled back excuses a move too |
 | Chaos through a gateway | Any refusal counted as an error | A call that a full gateway has not begun is sent again, within its first deadline | The old check was wrong: a gateway with bounded memory must refuse, and may do so with a hint. As strict on answers and on the deadline, and a refused call that took effect would show twice. **Weaker** in that needless refusals pass |
-| Chaos's eager balancer | Always on, for an hour | The option `--eager-balancer` | **Weaker, and the old check was not wrong.** The load was taken away because it failed on two cores, which is [T1](bug-chaos-on-two-cores-has-no-slack.md), and is open. The tests' minute of chaos has the option |
+| Chaos's eager balancer | Always on, for an hour | The option `--eager-balancer` | **Weaker, and the old check was not wrong.** The load was taken away because it failed on two cores, which is [T1](bugs/chaos-on-two-cores-has-no-slack.md), and is open. The tests' minute of chaos has the option |
 | Local nodes on a starved machine | The JVM's usual collector | The serial one, and other options | No check changed: this is how `refloat up` starts nodes, and no heap or limit grew. **But drills show less:** with five nodes or more to a core and heaps of up to 512 MB, they run a collector that no deployed node has |
 | The run on separate machines | With automatic splits | They were switched off 13 s before the load ended, after the checker gave up | The checker was wrong, since it gave no verdict. **Weaker for those 13 s:** the faults were the same, and 348 such splits ran before. The checker has been mended, but the run has not been repeated |
 | **The cluster's time** | | | |
 | `GONE_FOR_GOOD` in the model (`TimeOff`) | A cell is gone 5 s after it expired | Later by each outage with a cold start, from the last answer before it to the first after it | **Weaker, as it must be.** It excuses nothing early, nothing that was found gone, and no step without a cold start. It allows two things beyond the time off: the seconds until shards serve, which a client cannot tell from it, and one more minute in which that lateness may last, for the fencing of logs. `promises.md` says both |
-| `TRUE_TIME` in the model | A timestamp is within 5 s | It may be behind by such an outage, until 5 s after most right clocks are up | **Weaker**, only in [the case that has no cure](bug-timestamps-without-right-clocks.md). Never ahead |
+| `TRUE_TIME` in the model | A timestamp is within 5 s | It may be behind by such an outage, until 5 s after most right clocks are up | **Weaker**, only in [the case that has no cure](bugs/timestamps-without-right-clocks.md). Never ahead |
 | Chaos's guess of a cold start (`ClockWatch`) | None | Every server and some coordinator were out within 15 s | It excused too much: pauses and partitions alone make nobody forget the time. It now also needs a server to have been killed. It is still a guess, but excuses no more than the time in which nothing was answered |
 | The simulation's news of a cold start (`TimeWatch`) | None | The cluster's own count of steps | Any step counted. Now only a cold start does. The cluster's word can buy it no more than the time in which nothing was answered, which the model measures itself |
 | `WrongClockTest`, with most machines away | Tables with a limit on age wait for more machines | They serve at once, and lose nothing | The new one. It is stricter, and the old one demanded a broken promise |
@@ -63,7 +63,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClockFaults` in the wide simulation | No monotonic clock stopped or leapt | One process at a time does, unless there are leases | Stricter, but `TimeWatch` counts a struck clock as wrong until it is healed, which excuses late timestamps for longer. It never strikes two processes of one machine |
 | `SchemasTest`, `ServerClockTest`, `CallRunnerTest`, `Machines`, `SimulatedNode.leap` | | Follow signatures, or add faults | As strict. A simulated leap leaves timers alone, whereas a real one fires them |
 | **The file service** | | | |
-| `LogWriterFaultsTest`, a silent rack | On three racks a writer left it with the catalog stopped | With the catalog stopped on four racks and five; on three with the catalog running | **It is weaker, and stays so.** On three racks either [a move needs a third party](bug-unused-spares-blocked-the-fence.md), or a fence needs every rack after a restart. The first costs availability only while a rack and the catalog are both down |
+| `LogWriterFaultsTest`, a silent rack | On three racks a writer left it with the catalog stopped | With the catalog stopped on four racks and five; on three with the catalog running | **It is weaker, and stays so.** On three racks either [a move needs a third party](bugs/unused-spares-blocked-the-fence.md), or a fence needs every rack after a restart. The first costs availability only while a rack and the catalog are both down |
 | `FileNodeTest`, a fetch with no good source | `UNAVAILABLE` | `DATA_LOSS` | The change. It is still one exact code, and the copy must still be untouched. The test of failed syncs has gained a case |
 | `FaultyDisk` | Counted every write, sync and hanging call | Leaves out those to the node's probe, which still suffers every fault | The change. A probe's sync could otherwise pass for a copy's |
 | chaos's `Damage` | Once under three file nodes had been sound, everything was taken to have two copies | Only if one of the nodes that took those writes is out or spoilt | The change. With one file node in each rack, as chaos has, it excuses less. With several it could excuse more |
@@ -87,7 +87,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `CallRunnerTest` | Two kinds of wasted work | The same two, and dead cells | The change: stricter |
 | `ModelTest` | Scans in pages | Each is also repeated one cell at a time | The change: stricter |
 | `Knobs` | Drew the shipped lease, which was 50 ms | Draws 50 ms by number | The change: the draws are the same |
-| `Mischief` | A paused server's clocks ran on | With a lease of 0, they stand still in half of the pauses | The change: a harder fault. It found [a real bug](bug-suspended-server-has-an-old-time.md) |
+| `Mischief` | A paused server's clocks ran on | With a lease of 0, they stand still in half of the pauses | The change: a harder fault. It found [a real bug](bugs/suspended-server-has-an-old-time.md) |
 | `DiskUseTest`, `FanInTest`, `SlowStorageTest` | The shipped lease, 50 ms | The shipped lease, 0. No limit changed | The change: they are about what is shipped. They no longer cover a lease of 50 ms, which the simulation's seeds still do |
 | `StandIn` | Reported a lease of 50 ms | Reports 0 | The change, for the same reason. The fleet drill no longer makes the coordinator wait out leases; the simulation does |
 | Planted `ack-before-append` | | Only a line of context differs | The same bug |
@@ -102,17 +102,17 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | the process of `drill` and `bench` | 4 GB of buffers | the same, while nodes have 600 MB | No weaker. The nodes that it starts get the shipped options. But no drill shows that a *client* lives within 600 MB |
 | chaos and the simulation | | one more kind of fault | No fault was removed and no limit eased. Old seeds draw other faults, so they no longer replay their old runs |
 | **The coordinator** | | | |
-| `QuarantineTest.ifNothingRestartsServersItStopsUsingThemUp...` | A deadly shard costs five of ten servers, and then waits | `...ItSparesTheLast...`: it costs all but the last, of 6, 7, 8 or 10 | **It stays weaker.** The old test demanded the bug C8, that a shard waits for ever beside five healthy servers, so it had to go. But with ten servers only, the new one hid that smaller clusters lost every server. [That is fixed](bug-quarantine-kept-harmless-shards-offline.md) from six on |
+| `QuarantineTest.ifNothingRestartsServersItStopsUsingThemUp...` | A deadly shard costs five of ten servers, and then waits | `...ItSparesTheLast...`: it costs all but the last, of 6, 7, 8 or 10 | **It stays weaker.** The old test demanded the bug C8, that a shard waits for ever beside five healthy servers, so it had to go. But with ten servers only, the new one hid that smaller clusters lost every server. [That is fixed](bugs/quarantine-kept-harmless-shards-offline.md) from six on |
 | `StoreCommandsTest.aBadRequestGetsOneClearLineAndChangesNothing` | Took its picture of the shards straight after a put | Waits until the put's bytes show | The change. A heartbeat could alter the figure between the two pictures, and as much is compared as before |
 | `ProcedureBench` | Kept the last 100,000 outcomes, with their tokens | Keeps both for a second | The change is needed, since a day's tokens at that rate fit no heap. **It is a little easier:** below 100,000 procedures a second its snapshots hold fewer outcomes, and they never hold many tokens. Its figures for snapshots cannot be compared with older ones |
 | The fuzzer's samples of the procedure log and its snapshot | 107 and 67 inputs, of the old formats | 67 and 66, of the new | The change. The old formats are no longer read |
-| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime`, which came with the fix | Had a case with seven of eight servers crashing while they open the shard | Has four of five, six of eight and twelve of fourteen. Five of six is marked as a known bug | **It is weaker.** That case is, event for event, a deadly shard that takes the last server. No rule can pass both, and we chose [the many shards over the one](bug-deadly-shard-uses-up-servers.md) |
+| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime`, which came with the fix | Had a case with seven of eight servers crashing while they open the shard | Has four of five, six of eight and twelve of fourteen. Five of six is marked as a known bug | **It is weaker.** That case is, event for event, a deadly shard that takes the last server. No rule can pass both, and we chose [the many shards over the one](bugs/deadly-shard-uses-up-servers.md) |
 | **The client** | | | |
 | `BACK_IN_TIME` in every recorded load | A request that was refused at once had not waited | The same checks, and also `RetryWaits`: it waits until a later request to its rows is answered | The change. It only adds ways to fail. It works in whole seconds, and one answer in a minute still satisfies it |
 | The wait for a paused node (`OsProcess.isStill`) | It looked the id up in `/proc`, even if the node had died | A process that has ended is still | The change. A node that lives must stop every thread, as before |
 | `ScriptedCluster` | A stand-in for the coordinator and servers | It can also answer for operations, and damage news of the map | It has no assertions, and its defaults are as before |
 | **The reviewers' own changes, judged by a second reviewer** | | | |
-| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime` | Passed with seven of eight servers crashing, and eleven of fourteen | Both cases were removed, three that pass were added, and five of six is a known bug | **It is weaker, and the old case was not wrong:** it demanded the 60 s that are promised. But it contradicts `ifNothingRestartsServers...` with eight servers, since the coordinator sees the same events in both, and to lose every server is worse than to lose one shard. So the fix stays. Both cases are back, seven of eight as [a known bug](bug-deadly-shard-uses-up-servers.md). That is a part of C8 which is still open |
+| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime` | Passed with seven of eight servers crashing, and eleven of fourteen | Both cases were removed, three that pass were added, and five of six is a known bug | **It is weaker, and the old case was not wrong:** it demanded the 60 s that are promised. But it contradicts `ifNothingRestartsServers...` with eight servers, since the coordinator sees the same events in both, and to lose every server is worse than to lose one shard. So the fix stays. Both cases are back, seven of eight as [a known bug](bugs/deadly-shard-uses-up-servers.md). That is a part of C8 which is still open |
 | `QuarantineTest.ifNothingRestartsServersItSparesTheLast...` | Ten servers | 6, 7, 8 and 10 | The change. Stricter |
 | `HdfsRestartTest`, E13's known bug | Demanded every entry after HDFS had cut the copies | Demands a refusal, and a way on | The change, since the bytes are gone. **It demands less:** without the NameNode's setting, acknowledged writes can still be lost, though no longer silently. After the loss is accepted it checks only that the log is not empty |
 | `HdfsRestartTest.zerosCountForNothing...` | Every entry, with no operator | A refusal, and every entry once an operator accepts | **Weaker in availability,** and rightly: a refusal is better than a wrong answer. The entries are checked as before |
@@ -129,7 +129,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `AbandonLostTest`, lost runs | Expected the row in the log's tail to be lost with them | Expects exactly the old survivors and that row. A new test loses each file of runs in turn | The change. The old check demanded the bug K36. Stricter |
 | `AbandonDamagedLogTest` | Two tests, one a known bug, that looked for single rows | One, with exactly the survivors, and one more row beside the damage | The change. Stricter |
 | `MutualTlsTest`, the known bug K28 | Issuing a name again had to shut out its old certificate | A name in `revoked.txt` loses its open, new and resumed connections, and others keep theirs | The old check was wrong: issuing again is how one renews, and the old certificate must work until the new one is copied. Stricter on connections. **It demands less in one respect:** a holder cannot keep its name and lose only a stolen certificate |
-| `MutationsTest`, an append over a timestamp in the future | A new version, one microsecond later | It replaces that version | The change, which follows [a changed behaviour](bug-put-at-a-shown-timestamp-vanished.md). As exact |
+| `MutationsTest`, an append over a timestamp in the future | A new version, one microsecond later | It replaces that version | The change, which follows [a changed behaviour](bugs/put-at-a-shown-timestamp-vanished.md). As exact |
 | The simulation's block cache | The shipped one | One that evicts what was read longest ago | The change: a run must repeat from its seed. **Weaker:** no simulated run tries the shipped cache. `BlockCacheTest` holds both to the old assertion |
 | `StoreCommandsTest`'s bad timestamps, and the seed of `CellLinesFuzz` | No final newline | They have one | The change. Without it they would now be refused for another reason. As strict |
 | `NodeOptionsTest`'s sound file | Its catalog did not list the node | It does | The change. No member could have started with the old file. As strict, with four more bad cases |
@@ -144,7 +144,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `CopyFileTest`, `StoredFormatsTest`, `HdfsFaultTest`'s other format, and the fixtures of the shard | | One more case; the formats' new numbers, with the same checksums; signatures | As strict |
 | `HdfsDefaultsTest`, a hung disk of three (E15) | A known bug. Each disk hung in turn, and an append had 5 s | Must pass. One disk hangs and an append has 15 s, with Hadoop's own timeout on the DataNodes. The log must then regain three copies, and be whole | **Weaker in time and in cases,** and stricter afterwards. The old check was not shown to be wrong: 15 s is still before Hadoop gives up, but a fix that took 14 s would pass, where it takes about three. By reading only; the old one was not run against the fix |
 | **Since `b2953162`** | | | |
-| `MutationsTest`, a put at the millisecond that is shown (three tests, one of them the known bug G4) | One put. The only cell had the new value, at the put's own timestamp | Two puts in turn. The only cell has the new value, at the timestamp of the version that it replaced. All must pass | The change follows [a changed behaviour](bug-put-at-a-shown-timestamp-vanished.md), and is as exact. Stricter by the second put. **It demands less in one respect, and the old check was not wrong:** a put is no longer read back at the timestamp that its client gave, but up to 999 microseconds later. So G4's old test would still fail, on the timestamp alone. The manual says so, and G12 and G13 came with it |
+| `MutationsTest`, a put at the millisecond that is shown (three tests, one of them the known bug G4) | One put. The only cell had the new value, at the put's own timestamp | Two puts in turn. The only cell has the new value, at the timestamp of the version that it replaced. All must pass | The change follows [a changed behaviour](bugs/put-at-a-shown-timestamp-vanished.md), and is as exact. Stricter by the second put. **It demands less in one respect, and the old check was not wrong:** a put is no longer read back at the timestamp that its client gave, but up to 999 microseconds later. So G4's old test would still fail, on the timestamp alone. The manual says so, and G12 and G13 came with it |
 | `MutationsTest`, an append over a timestamp in the future | It replaced that version | A new version, one microsecond later | The change. It is again what it was before G4's first fix, which is undone. As exact |
 | `DataModelTest`, the known bug G7 | An increment in whole milliseconds was not stamped below an earlier put to its row | Gone. `MutationsTest` demands the same through a gateway, twenty times, and that increments are not rounded | The change: the old check used a mutation that no longer exists. At first only the rounding was checked. The order is put back, and must pass |
 | `MutationsTest`, a predicate on a small cell of a large row | A known bug (G6) | Must pass, with the same row and filter. The same with a pattern is the known bug | Stricter |
@@ -159,60 +159,60 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `StoredFormatsTest`, the catalog's snapshot | One checksum for format 3 | Another, for the same number | **The old check was right by its own rule:** the snapshot gained a field with the fix for F13, and the number stayed. By reading it does no harm, since a missing field means what it did before, and format 3 was itself new. A build from between the two would not be refused, and would ignore the field |
 | `StoredFormatsTest`'s other lines, `HdfsFaultTest`'s other format, and the fuzzers' samples | Formats 2 and 3. The samples lacked a cell's new bit and the newest tags | Formats 3 and 4. The samples have both | Stricter. The old samples had let two changes of format pass with no new number |
 | `LargeRequestFairnessTest`, a caller that has itself refused on purpose | Kept another out for exactly 5 s | For exactly 2 s | The change, which follows the fix for X12. As exact, and stricter on the hostile caller. One that waits honestly is also given way for less time, but `LargeRequestAdmissionTest` still demands that it gets in |
-| The file service's simulation, a rack that stays down | Killed the client that had connected last | Kills the one that wrote | [The old check was wrong](bug-simulation-killed-the-wrong-client.md): it could kill the workload's client and spare the writer. Stricter, with the same seeds and limits |
+| The file service's simulation, a rack that stays down | Killed the client that had connected last | Kills the one that wrote | [The old check was wrong](bugs/simulation-killed-the-wrong-client.md): it could kill the workload's client and spare the writer. Stricter, with the same seeds and limits |
 | `StoreCommandsTest`'s export, `RandomCommands` | A limit of 3 versions; no node answered | The largest limit; some answer | As strict. The same assertions |
 | `StrangersTest` (K39, K40), `RunningTimeTest` (C22, C29, C42, C46), `MachineCommandsTest` (O11), `PutInPlaceTest` (G13) | Known bugs | Must pass, with the same bodies. Those of C42 and O11 have one more assertion | Stricter. What is left of K39 has a new marked test. No test that had to pass has become a known bug |
 | `drill simulation`, `CopyFileTest` | | Also run stopped clocks; two more cases | Stricter. The old runs have the same seeds |
 | `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `LargeRequestAdmissionTest`, `OverloadTest`, `PushdownTest`, `RepairPlannerTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |
-| `MonthsSimulationTest` | Created its tables while the servers joined | Waits 10 s first | The old check was wrong. Its limits are an hour, so [a new server's wait for the time](cluster-time.md#what-the-invariants-cost) took 37 minutes whenever the table came first, which a new schedule brought about. With the shipped limits, 40 seeds of 40 opened the table within about 1.4 s. As strict about growth: the same seed, limits, load and assertions. It no longer meets that race, and no other test was added for it |
+| `MonthsSimulationTest` | Created its tables while the servers joined | Waits 10 s first | The old check was wrong. Its limits are an hour, so [a new server's wait for the time](decisions/cluster-time.md#what-the-invariants-cost) took 37 minutes whenever the table came first, which a new schedule brought about. With the shipped limits, 40 seeds of 40 opened the table within about 1.4 s. As strict about growth: the same seed, limits, load and assertions. It no longer meets that race, and no other test was added for it |
 | **Since `d03a67b4`** | | | |
-| `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bug-expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |
-| `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` (K39) | A known bug, with plain addresses | Must pass, with the cluster's id | The change: printed addresses carry the id. The same assertion. With plain addresses [no client could pass](bug-coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell), which the fault model now says |
+| `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bugs/expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |
+| `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` (K39) | A known bug, with plain addresses | Must pass, with the cluster's id | The change: printed addresses carry the id. The same assertion. With plain addresses [no client could pass](bugs/coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell), which the fault model now says |
 | `QueuedAlterations`, a part of chaos | Set an age without `--yes` | Gives `--yes` | The change: the command would be refused, and the check then skipped. The same assertion |
 | `CellLinesFuzz` | Allowed `CommandFailure` | Allows `BadLineException` instead | The change: a bad line has a type of its own. As strict |
 | `ClusterIdOptionTest` | Called `check` | Calls `guard`, which replaces it | The same refusal, and it also asserts that the network is bound |
 | `SalvageTest`'s set-up (F15) | Salvaged at once | Gives the operator's order first | The change: a salvage now needs one. The same assertions |
 | `AbandonDamagedLogTest` (F15), `MovedNodeTest` (F16), `RunningTimeTest` (C48's first test) | Known bugs | Must pass. The first has more cases | Stricter |
-| `ReadRowsTest`, `MutationsTest` and `LongCallsTest`, a filter that names a missing or dropped family (U8) | No cells, the false branch, a scan that goes on | `NOT_FOUND`. The first two keep their old assertions for a pattern | [The old checks were wrong](bug-misspelt-family-read-as-empty.md) |
+| `ReadRowsTest`, `MutationsTest` and `LongCallsTest`, a filter that names a missing or dropped family (U8) | No cells, the false branch, a scan that goes on | `NOT_FOUND`. The first two keep their old assertions for a pattern | [The old checks were wrong](bugs/misspelt-family-read-as-empty.md) |
 | `MutationsTest`, timestamps | Wrote at 2500, and expected an append a microsecond above a future put | Writes at 2000, and expects the put's timestamp. Its tests of puts in place run on both kinds of table, in `GranularityTestCase` | The change: its table has whole milliseconds |
 | `MutationsTest`'s known bug G11 | The Java client's put at 1000 replaces its put at 1500 | 1500 is refused on a `MILLIS` table. On a `MICROS` table HBase's API replaces it, and the Java client keeps both | The old check asked to lose a version that its caller can see |
-| `PutInPlaceTest`'s known bug G12 | The append outlives the second put | `GranularityTestCase`: the second put replaces it, and shows once | Weaker: [that is Bigtable's rule](bug-retried-put-replaces-a-later-append.md) |
-| `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bug-abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
+| `PutInPlaceTest`'s known bug G12 | The append outlives the second put | `GranularityTestCase`: the second put replaces it, and shows once | Weaker: [that is Bigtable's rule](bugs/retried-put-replaces-a-later-append.md) |
+| `AbandonedAttemptTest`'s known bug K18 | An attempt with no deadline and no beginning never lands late | Asserts that it does. `HeldUpAttemptTest` and `HeldUpWriteTest` forbid it after a deadline, and take over the test of the header | Weaker: [no server could pass the old one](bugs/abandoned-attempt-lands-after-its-retry.md#what-is-bigtables-own) |
 | `AbandonedAttemptTest`'s two batches | Puts at timestamp 0 | Later puts take the server's time | As strict. The entries would otherwise be joined, and the tests pass for nothing |
-| `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | [The verdict](promise-check-after-the-losses.md#changed-checks). Nothing was removed |
-| `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | [The verdict](promise-check-after-the-losses.md#changed-checks). A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
-| `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | [The verdict](promise-check-after-the-losses.md#changed-checks). No name has a colon, so the same operations match. No assertion changed |
+| `QuarantineTest.evenAmongSixServersACulpritSparesTheLast` (K27) | With no server left it failed in one of two ways, by whether a poll met the coordinator as that gave way | Also asserts after each crash that a server is left, and its mark names that | [The verdict](runs/promise-check-after-the-losses.md#changed-checks). Nothing was removed |
+| `QuarantineTest.evictionsOfServersThatDidNotDieMakeNoSuspect` | Asked the stand-in for its incarnation at each poll, which throws in the moment between its dismissal and its joining again | Asks once, before the fault | [The verdict](runs/promise-check-after-the-losses.md#changed-checks). A poll met that moment once calls had shifted, after the eviction that it awaited. The same faults, seed, limits and assertions |
+| `TableAdminTest`'s wait for an alteration to be queued (W6) | Its description equals `alter NAME` | It begins with `alter NAME:` | [The verdict](runs/promise-check-after-the-losses.md#changed-checks). No name has a colon, so the same operations match. No assertion changed |
 | `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
 | `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |
-| `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bug-drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
-| `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `drill rack-loss` before its fault | Warmed nothing that the recovery uses. The catalog's leader could be in the lost rack | Rehearses its probe on the survivors too, and moves that leader out unless `--with-leaders` is given | Weaker, as [the independent check](promise-check-after-the-losses.md) found: both can shorten the blackout |
-| `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | [The verdict](promise-check-after-the-losses.md#changed-checks) |
+| `BigtableTransport`, by which drills record a gateway's answers (G40) | Every `UNKNOWN` was an invalid request | One that the drill's own gRPC makes of a closed channel is an unknown outcome | [The old check was wrong](bugs/drill-called-a-closed-connection-invalid.md). No answer of a gateway is newly excused. A live gateway that dropped connections would be, as it already is with `UNAVAILABLE` |
+| `drill rack-loss`'s table and probe | No limit on age. The probe used the load's clients, and new canaries for each try | A limit of a week. The same three requests, through [a client of its own](decisions/drill-cheap-probe.md) (in `lifetime` too), with each client's longest wait beside them. Canaries are kept after a false start | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `drill rack-loss` before its fault | Warmed nothing that the recovery uses. The catalog's leader could be in the lost rack | Rehearses its probe on the survivors too, and moves that leader out unless `--with-leaders` is given | Weaker, as [the independent check](runs/promise-check-after-the-losses.md) found: both can shorten the blackout |
+| `drill rack-loss --with-coordinator`, and its test | Lost the catalog's leader by chance | Never does. `--with-leaders` always does, in `RackLossOptionsTest` | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
 | `RunningTimeTest` (C95, C50, C92, and C4's cell that comes back) | Known bugs | Must pass, with the same bodies | Stricter |
-| `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](horizons.md) | Stricter |
+| `ColdStartRun`'s `AgeingRow` | Let a cell come back after most clocks were wrong alike | [Never does](decisions/horizons.md) | Stricter |
 | The shard's fixture `HostedShard`, and `ModelTest` | Every edit waited for the test's sync | A horizon with no edit ahead of it is durable at once. One more run, in which the clock steps back | As strict. The old runs have the same seeds and assertions |
 | The planted bug `expiry-by-wall-clock` | Patched the filter of every rewrite | Patches the agreed time | The change: only a compaction's horizon lets cells be dropped now. The same check catches it |
-| The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `BeyondTheModelTest` (K34) | A known bug: two old disks, straight after the write, must be refused | `OldDisksTest`: refused a second after the write, in more cases, and with the catalog restarted too. With no delay it pins the shorter log | [No design passes the old one](bug-two-old-disks-look-like-a-shorter-log.md#what-is-left) |
-| `BeyondTheModelTest` (K38) | A known bug: a file must be read from the rack that was silent while it was written | `TwoRacksTest`: the read and the fence fail, and both are listed as lost | [No design passes the old one](bug-two-racks-acknowledge-from-one.md) |
-| `HdfsSpaceTest.aUserWhoIsToldOnlyTheSumFindsOutInTimeToo` (E19) | A known bug | `StartupCheckTest`: such a user is refused | [Such a user no longer runs](bug-hdfs-tells-other-users-only-a-sum.md) |
+| The new check of expiring cells, on a cluster given by `--cluster` | 5 s late at most, which failed after the cluster had been off for 15 s | [Also the lateness that it had before the load began](decisions/drill-real-tables.md#cells-that-expire). Unchanged on the drill's own clusters | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `BeyondTheModelTest` (K34) | A known bug: two old disks, straight after the write, must be refused | `OldDisksTest`: refused a second after the write, in more cases, and with the catalog restarted too. With no delay it pins the shorter log | [No design passes the old one](bugs/two-old-disks-look-like-a-shorter-log.md#what-is-left) |
+| `BeyondTheModelTest` (K38) | A known bug: a file must be read from the rack that was silent while it was written | `TwoRacksTest`: the read and the fence fail, and both are listed as lost | [No design passes the old one](bugs/two-racks-acknowledge-from-one.md) |
+| `HdfsSpaceTest.aUserWhoIsToldOnlyTheSumFindsOutInTimeToo` (E19) | A known bug | `StartupCheckTest`: such a user is refused | [Such a user no longer runs](bugs/hdfs-tells-other-users-only-a-sum.md) |
 | `TestLog.crash`, in the tests of HDFS | Left the segment open | Also erases the new record of its length | As strict. The record would have hidden the faults that those tests are for |
-| `FileServiceRunTest`'s seed for F60 | A known bug | Must pass, with the same limit | The seed has another schedule. [The bug is still open](bug-append-waits-over-a-second-on-three-racks.md) |
+| `FileServiceRunTest`'s seed for F60 | A known bug | Must pass, with the same limit | The seed has another schedule. [The bug is still open](bugs/append-waits-over-a-second-on-three-racks.md) |
 | `SecureClusterTest`, `StoreCommandsTest`, `ConsoleInBrowserTest` | The default catalog, which had five members | Ask for five | The same cluster as before |
-| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | [The verdict](promise-check-after-the-losses.md#changed-checks). The old set-up demanded S20 itself. The same limits and assertions |
-| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | [The verdict](promise-check-after-the-losses.md#changed-checks). The old fault was no link's, as its page said. The same assertion and limit |
-| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](anchored-clocks.md#what-is-left). [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. [The verdict](promise-check-after-the-losses.md#changed-checks) |
-| `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](independent-test-of-time.md) is stricter. The same assertions, and the old input of rule 2 must now give no decision |
+| `UpkeepTest.writesAreRefusedWhileTheLogIsTooLong` (S20) | The coordinator recorded nothing | Flush notes fail too | [The verdict](runs/promise-check-after-the-losses.md#changed-checks). The old set-up demanded S20 itself. The same limits and assertions |
+| `LargePacketsTest` (C73) | A known bug. Only the client's large calls were lost | Must pass. Every node's large calls to and from that server are lost too | [The verdict](runs/promise-check-after-the-losses.md#changed-checks). The old fault was no link's, as its page said. The same assertion and limit |
+| `FolderFormatTest`, `LeaderSearchTest`, `HdfsFaultTest`, `StoredFormatsTest` | Expected the refusals and the number of format 3 (4 on HDFS) | Expect those of [cluster version 5](decisions/cluster-version.md). Format 3 is now accepted, and 2 is a new case of a refusal | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `PeerPathsTest` | Its own channels called a method for nodes with no header | They state a version, as a node must. No assertion changed | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `SimulatedRun` | No upgrade | Finalizes one at a random moment of the faults. The seeds and limits are the same, but the extra thread changes each seed's schedule | [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `RunningTimeTest` (C45, C48, C62, C63, C91), `SlowLinkTest` (C72, C83) | Known bugs | Must pass, with the same bodies | Stricter. What is left of C48 and C91 has new marked tests in `AnchoredClocksTest`. That of C91 is a case that the old rules met, [traded for C45](decisions/anchored-clocks.md#what-is-left). [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `RunningTimeTest`, `StoppedClocksRun` | Ran on storage without clocks | Also run with file nodes. There two cases have other bodies: one gets the right answer in place of a refusal, and one needs no cold start | Stricter. The first runs are unchanged, but a seed draws other faults with any new code. [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `ClusterClockTest`, all 13 cases | Servers reported copies of the time, or none | They show anchors, and the rig polls them. An outage also clears their anchors. "No time is told" is an empty message, where it was a time of 0 | The same names, lengths and limits. Reports that waited are now 4 s old heartbeats, where they were clocks set back. The sleeper is two machines, as one no longer could win. The case of a slow answer asserts the time, where it asked a method that has gone. [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `ServerClockTest`, both cases; `SchemasTest` | Told the server a time | Tell it an anchor. After the slow join it must have no anchor, where it had no time or one that was not ahead | The other assertions are the same. [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| The planted bug `time-by-wall-clock` | Patched `ServerClock.now` | Patches `stampMicros`, which no longer calls that | The same bug, and the same check. [The verdict](runs/promise-check-after-the-losses.md#changed-checks) |
+| `TimeRuleTest`'s case of rule 2; `SchemasTest` | No voice had a wall clock. The server's time was never confirmed | One woken machine's wall clock shows the leader's time. The time is confirmed first | [The change](runs/independent-test-of-time.md) is stricter. The same assertions, and the old input of rule 2 must now give no decision |
 | `HdfsRestartTest` (E22), `NameNodeClockTest` | A known bug. A repeated rename had to keep the segment's time | Must pass, and the log must be whole afterwards. A repeated rename must keep the log. `NameNodeClockTest` went with its class | Stricter. No fence reads a segment's time any more, so nothing is lost with that class's test |
 | `drill rack-loss` before its fault, again | Rehearsed its probe on the survivors, and moved the catalog's leader out of the lost rack | Sends each survivor three writes, and leaves that leader alone unless the coordinator is to be lost. `timeline` shows an election | Stricter: it undoes both weakenings. `--with-leaders` now also fails if no election follows the fault |
-| `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. C4's marked test now writes two minutes sooner, and [that put could be refused too](promise-check-version-6.md#the-arguments-that-no-cure-exists) |
+| `RunningTimeTest` (C1, C4) | Known bugs | C1's body must pass. C4's put must now be refused. What is left of each has a marked test: the row that was itself stamped ahead, and a cell that expires early after it was rightly taken | Stricter. C4's marked test now writes two minutes sooner, and [that put could be refused too](runs/promise-check-version-6.md#the-arguments-that-no-cure-exists) |
 | The storage workload (`LogLife`) | Never asked for a confirmation | Asks after each fence, and a yes is a violation | Stricter. The extra calls change each seed's schedule |
 | `SealChoiceTest` (K34), `segment.pml` | The shortest witness decided, so a longer copy needed no copying | The longest copy decides. The model also restores one machine with its memory, and excuses only a sealer that heard no other | Stricter: the old rule was the bug. The model's excuse needs the new fault, so it covers no old state. It is a little wide, since one sealer's excuse covers its rival |
 | `RepairScenario`, `FileServiceRun` | Stayed at cluster version 5 | Activate the newest first | As strict at version 6. **Weaker for version 5,** which a cluster runs until it is finalized: neither now runs at it, or activates amid faults |
@@ -220,16 +220,16 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `OldDisksTest`, where a loss without a catalog is reported | The members were back at the instant of the power cut | They are back a second later. A length that was still on its way reached one, so that the fence refused and there was no loss to report | As strict. The same assertions, and the old set-up now loses nothing |
 | `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | As strict, and the new field is bounded |
 | `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure, which nobody else has reviewed |
-| `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](garbage.md) |
+| `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](decisions/garbage.md) |
 | `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. But the model of Raft now elects 50 to 100 ms after a hint, which only `EarlyElectionTest` holds against the real one |
 | `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | Stricter. `Admin.cancel` left the list, as the scripted coordinator has no such method, so this test makes no call of `Admin` in a callback |
 | `GarbageTest`, `ManifestTest`, and the simulation's last sweep | A drop had to free every file | The same of a drop that purges, or once its snapshot is deleted | As strict. A plain drop now keeps its files for a day, and `MonthsSimulationTest` checks that they then go |
 | `UnsupportedTest`, and the Node client's script | `DropRowRange` had to be refused | It must work. The script tries `GenerateConsistencyToken` for the refusal | As strict. The method is new |
-| `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | As strict in what it is for, and the upper limit stays. [By columns](column-blocks.md) runs take a twentieth. The lower limit is now the runs' own word |
+| `RunsTest.runsStayFewAndTakeLessHeapThanTheLiveTable` | Runs had to be counted as at least a tenth of the live table | As at least their own bytes | As strict in what it is for, and the upper limit stays. [By columns](decisions/column-blocks.md) runs take a twentieth. The lower limit is now the runs' own word |
 | `NewOwnerTest`'s first case | Only one request ever reached a shard that the map called opening | The backlog reaches it once, to be held. After a refusal only one request does | **Weaker, on purpose.** The limit of 20 ms stays, but an heir that is opening now gets the whole backlog once, which the old check forbade |
 | `CallRunnerTest`, `UnreadRepliesTest`, `FairQueueTest`; six planted bugs of the log and the lease | Ran a call's first turn on the test's thread. The patches fitted the blocking code | Start the call through the scheduler. The patches plant the same bugs in the callbacks | As strict, with the same assertions and limits |
 | `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` | The dead log had never been trimmed | One edit is flushed and trimmed first. The same seed, rows and assertions | A log with its whole tail needs no note, so the damaged one was no longer read. As strict on a trimmed log. It does not show that every row comes back in the old case |
-| **Changed since `0c90425f` and not listed, as [the check of version 6](promise-check-version-6.md) found** | | | |
+| **Changed since `0c90425f` and not listed, as [the check of version 6](runs/promise-check-version-6.md) found** | | | |
 | Ten planted bugs | Patched the old code | Follow the new | The same bugs. Each was planted, and caught by its own command |
 | `CrashAtEveryRecordTest`, `SimulatedRun` and the other simulations | Began at version 5 | Begin at 6, but for every third seed of `SimulatedRun` | As strict. That test still crashes the drop of version 5 |
 | The world of the coordinator's tests | An opened shard had to have every edit | It may lack rows that a test names | As strict. Only `SnapshotCrashTest` names any |
@@ -251,7 +251,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SharedPortTest`, `SnapshotsTest`, `AnchoredClocksTest` (K29, K19, C48) | Known bugs | Must pass, with the same bodies | Stricter |
 | `drill fleet` | One table. Lost the last stand-in's rack, whose probes were still echoed. `follow` ended when all had the latest version | Shards beyond 240,000 make further tables. Loses rack 15, probes and all. `follow` ends when each has a map | As strict at its default size, with the same limit of 60 s. Its figures for the lost rack and for `follow` cannot be compared with earlier ones |
 | `MapTest`, `MapDigest` | Pages by rows | Four more seeds with columns. The digest passes over news that a hint has overtaken, as a client does | `MapTest` is stricter. The digest no longer notices a coordinator that sends an older epoch after a newer one, which clients now pass over too |
-| **Found by [the check at version 7](promise-check-version-7.md)** | | | |
+| **Found by [the check at version 7](runs/promise-check-version-7.md)** | | | |
 | `ClusterHistoryTest` | Kept 1,000 detections | Asserts nothing of them | As strict. That list is gone, and `MonthsSimulation` bounds what replaced it |
 | `UnsupportedTest`, `SecureGatewayTest` | Six methods for backups were refused by name | They are offered, each under a role | As strict |
 | The fill of `drill rack-loss` | Any flush ended it | It ends once a tenth of the edits are missing after a round | Looser, and fair. It still fills until the servers hold the wanted log, which one flush used to cut short |

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by ./dev, with $root and $JAVA_HOME set. See journal/fuzzing.md.
+# Sourced by ./dev, with $root and $JAVA_HOME set. See journal/decisions/fuzzing.md.
 
 campaigns=$root/target/fuzz
 

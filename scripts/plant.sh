@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by ./dev, with $root and $JAVA_HOME set. See journal/planted-bugs.md.
+# Sourced by ./dev, with $root and $JAVA_HOME set. See journal/decisions/planted-bugs.md.
 #
 # A patch in testing/drill/planted begins with a line that says what its bug is, and a line "Check: ..."
 # that gives the refloat command which catches it. Only the patched files are compiled, into a

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by ./dev, with $root set and maven and lint defined. See journal/quicker-ci.md.
+# Sourced by ./dev, with $root set and maven and lint defined. See journal/decisions/quicker-ci.md.
 #
 # Maven would test each module only after those that it depends on, and many tests wait on real
 # processes rather than compute. So everything is built once, and then lanes of eight processors

@@ -18,7 +18,7 @@
       <artifactId>refloat-storage</artifactId>
     </dependency>
     <!-- Hadoop's own jars alone. Its shaded client has a hundred libraries inside, at versions that cannot be
-      raised, so those that are needed are named below. See journal/add-on-libraries.md. -->
+      raised, so those that are needed are named below. See journal/decisions/add-on-libraries.md. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-common</artifactId>

@@ -62,7 +62,7 @@
       <artifactId>jackson-dataformat-toml</artifactId>
       <version>2.23.0</version>
     </dependency>
-    <!-- Netty prefers this to the JDK's TLS wherever it loads. See journal/security.md. -->
+    <!-- Netty prefers this to the JDK's TLS wherever it loads. See journal/decisions/security.md. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries the small messages of shared streams as extension frames of HTTP/2, past gRPC's framing,
  * queues and flow control. The stream itself is still gRPC's, and has the caller's role, the
- * deadline and the large messages. call_stream.proto has the format, and journal/call-frames.md the
- * reasons. There is one for each end of a connection. Safe to use from any thread.
+ * deadline and the large messages. call_stream.proto has the format, and
+ * journal/decisions/call-frames.md the reasons. There is one for each end of a connection. Safe to
+ * use from any thread.
  */
 final class CallFrames extends Http2FrameListenerDecorator {
   static final Attributes.Key<CallFrames> OF_CONNECTION = Attributes.Key.create("call-frames");

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * An event loop that its thread lends to a {@link BlockingCaller} who is alone on it. That caller
  * writes its request and reads the answer itself, so one thread wakes for a call, where three did.
  * The loop's thread takes it back as soon as anyone else has work for it, or the caller stays away.
- * It lives as long as the process. See journal/client-request-path.md.
+ * It lives as long as the process. See journal/decisions/client-request-path.md.
  */
 @SuppressWarnings("deprecation") // Netty's interfaces still require those methods
 final class CallerLoop extends AbstractScheduledEventExecutor implements IoEventLoop {

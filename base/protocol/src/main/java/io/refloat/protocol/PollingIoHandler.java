@@ -9,14 +9,14 @@ import io.refloat.environment.Environment;
 
 /**
  * Has an event loop poll for a moment before it sleeps, as far as its {@link PollingBudget} allows.
- * See journal/polling-loops.md.
+ * See journal/decisions/polling-loops.md.
  */
 final class PollingIoHandler implements IoHandler {
   /**
    * The polling that one spared sleep is worth. It is off on under eight processors, where the
    * awaited work may need the very one that polls. At 1000 even a lone caller's gets take a third
    * of the time, but keep a processor busy in every node that they reach. Raise it only for
-   * machines that have nothing else to do. See journal/polling-loops.md.
+   * machines that have nothing else to do. See journal/decisions/polling-loops.md.
    */
   private static final int WORTH_MICROS =
       Integer.getInteger("refloat.pollMicros", Environment.system().processors() >= 8 ? 200 : 0);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * Refuses to lower a limit on age while the cluster's time is ahead of this client's clock. Cells
  * that clients have stamped, or stamp before the limit is in force, would expire early. See
- * journal/bug-timestamps-without-right-clocks.md.
+ * journal/bugs/timestamps-without-right-clocks.md.
  */
 record AgeLimitCheck(Environment environment, long mostLagMicros) {
   /** Fails with {@code INVALID} if the operation must not be submitted. */

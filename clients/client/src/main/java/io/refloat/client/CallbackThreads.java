@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes the futures that the application was given, so that no callback holds up a network
  * thread. One thread does that, and wakes once for a burst of answers. Others join it for as long
- * as it is blocked or behind. See journal/bug-blocking-call-in-a-callback.md.
+ * as it is blocked or behind. See journal/bugs/blocking-call-in-a-callback.md.
  */
 final class CallbackThreads implements Executor {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(5);

@@ -55,7 +55,7 @@ import java.util.stream.IntStream;
 /**
  * Times the coordinator's part of losing a rack at Tidewell's size, on its real threads. Servers
  * are only answers, calls are encoded and not sent, an append takes 1 ms and a fence 20. The
- * argument is the number of servers. See journal/reassigning-a-rack.md.
+ * argument is the number of servers. See journal/decisions/reassigning-a-rack.md.
  */
 final class ReassignmentBenchmark implements Network {
   private static final int RACKS = 15;

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
  *
  * <p>A horizon is an edit, so every later owner of the rows gets it as it gets a delete. It is
  * logged only when a cell needs it, and never lies ahead of the time, so nobody waits for one to
- * pass. journal/horizons.md has the options.
+ * pass. journal/decisions/horizons.md has the options.
  */
 final class HorizonKeeper {
   /** The shard's edits. Used only under the lock. */

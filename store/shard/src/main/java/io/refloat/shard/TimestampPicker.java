@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Picks the timestamp of a change, so that it is above every one picked for its row before. One
  * floor for the whole shard ensures that with no read. But wrong clocks can leave that floor hours
  * ahead of the time, and for as long as it is, each row is read for a floor of its own. See
- * journal/bug-timestamps-without-right-clocks.md. Used only under the shard's lock.
+ * journal/bugs/timestamps-without-right-clocks.md. Used only under the shard's lock.
  */
 final class TimestampPicker {
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Processor time of reads and rewrites of one shard's files, on one thread, the best of several
- * rounds. It runs only when named; {@code journal/column-blocks.md} has the figures.
+ * rounds. It runs only when named; {@code journal/decisions/column-blocks.md} has the figures.
  */
 class ReadBenchmark {
   private static final int CELLS = 720_000;

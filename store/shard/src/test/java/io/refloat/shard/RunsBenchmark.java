@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /**
  * One server's shards, sealed after each 8 MB of log: the thread's CPU time for each edit in each
  * stage, the collector's left out. It asserts nothing, and runs only when named; {@code
- * journal/shard-runs.md} has the command and the figures.
+ * journal/decisions/shard-runs.md} has the command and the figures.
  */
 class RunsBenchmark {
   private static final int SHARDS = 400;

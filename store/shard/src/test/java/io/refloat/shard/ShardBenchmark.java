@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Rates on one thread, and heap, for edits of about 100 bytes. It asserts nothing, and runs only
- * when named; {@code journal/shard-replay.md} has the command and the figures.
+ * when named; {@code journal/decisions/shard-replay.md} has the command and the figures.
  */
 class ShardBenchmark {
   private static final int EDITS = 1_400_000;

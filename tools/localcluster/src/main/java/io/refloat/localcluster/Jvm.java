@@ -24,7 +24,8 @@ public final class Jvm {
   /**
    * Off by default. It saves a server or coordinator the few seconds of processor time in which it
    * rehearses recoveries. It is off because a first recovery then costs about twice as much. Turn
-   * it on where nodes are many and short-lived, as in tests. See journal/recovery-rehearsal.md.
+   * it on where nodes are many and short-lived, as in tests. See
+   * journal/decisions/recovery-rehearsal.md.
    */
   public static final String NO_REHEARSAL_PROPERTY = "refloat.noRehearsal";
 

@@ -125,7 +125,7 @@ public record Machine(int cores, long memoryMib) {
   /**
    * The system shares processors out by thread. When hundreds of the servers' and file nodes' are
    * busy at once, what would have a machine of its own would all but stop: a client, a coordinator
-   * or the catalog. See journal/recovery-on-busy-processors.md.
+   * or the catalog. See journal/decisions/recovery-on-busy-processors.md.
    */
   private static ThreadPriorities prioritiesInACrowd(Role role) {
     return switch (role) {

@@ -1,6 +1,6 @@
 /**
  * Probes, which ask only whether a process runs. They are datagrams, so that a lost one delays no
- * other, and they wait behind no request. See journal/detecting-a-lost-rack.md.
+ * other, and they wait behind no request. See journal/decisions/detecting-a-lost-rack.md.
  */
 @NullMarked
 package io.refloat.protocol.probes;

@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Sends the small reads of waiting callers without the router's lock, for which all threads would
  * otherwise queue twice. The router's books exist for trouble, so they are written only once there
  * is some: a read that is refused, lost, answered in parts or a tick old is handed to the router,
- * which goes on as if it had sent it. See journal/direct-reads.md. Safe to use from any thread.
+ * which goes on as if it had sent it. See journal/decisions/direct-reads.md. Safe to use from any
+ * thread.
  */
 final class DirectReads {
   /** Far below any credit, even for all the calls of a lane together. */

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * The clock at the other end of one connection, by which attempts say when they began. Arrival less
  * beginning is the clocks' offset plus a delay, so the least such difference is taken for the
  * offset. It rises only on proof that a call was quick. See
- * journal/bug-abandoned-attempt-lands-after-its-retry.md.
+ * journal/bugs/abandoned-attempt-lands-after-its-retry.md.
  */
 final class CallerClock {
   static final Attributes.Key<CallerClock> OF_CONNECTION = Attributes.Key.create("caller-clock");

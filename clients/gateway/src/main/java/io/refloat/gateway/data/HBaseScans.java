@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Refuses the requests that {@code bigtable-hbase} may have made out of another scan than they
- * describe. See journal/bug-hbase-client-drops-parts-of-a-scan.md.
+ * describe. See journal/bugs/hbase-client-drops-parts-of-a-scan.md.
  */
 final class HBaseScans {
   private HBaseScans() {}

@@ -23,7 +23,8 @@ import java.util.function.Function;
 
 /**
  * Changes a row by any rule, atomically: it reads, decides, and writes on the condition that what
- * it read is unchanged. If that is not met, it begins again. See journal/gateway-atomic-rows.md.
+ * it read is unchanged. If that is not met, it begins again. See
+ * journal/decisions/gateway-atomic-rows.md.
  */
 final class RowTransactions {
   /** Each try fails only because another change to the same cells has succeeded. */

@@ -35,7 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Records how much of each open segment has been acknowledged, so that copies which all went back
  * in time do not pass for a shorter log. File nodes report that in their heartbeats, and one
  * command records it for all logs. No append waits for this. The reasons and the cost are in
- * journal/bug-two-old-disks-look-like-a-shorter-log.md.
+ * journal/bugs/two-old-disks-look-like-a-shorter-log.md.
  */
 final class AcknowledgedLengths {
   /**

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * history.
  */
 public final class CopysetPlanner {
-  /** How many copysets each node is in. journal/storage-copysets.md has the trade-off. */
+  /** How many copysets each node is in. journal/decisions/storage-copysets.md has the trade-off. */
   public static final int USUAL_COPYSETS_PER_NODE = 10;
 
   /** With fewer, those that avoid one rack of a small cluster would load the others unevenly. */

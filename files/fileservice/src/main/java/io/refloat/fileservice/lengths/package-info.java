@@ -1,5 +1,5 @@
 /**
  * How far logs are acknowledged, while the catalog has no record of that. The reasons are in
- * journal/bug-two-old-disks-look-like-a-shorter-log.md.
+ * journal/bugs/two-old-disks-look-like-a-shorter-log.md.
  */
 package io.refloat.fileservice.lengths;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Prints what some number of copysets for each node costs and buys among 600 nodes that hold 90 TB.
- * It is run by hand, with the command in journal/storage-copysets.md.
+ * It is run by hand, with the command in journal/decisions/storage-copysets.md.
  */
 final class CopysetStudy {
   private static final int NODES = 600;

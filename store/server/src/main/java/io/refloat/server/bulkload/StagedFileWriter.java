@@ -13,7 +13,10 @@ import io.refloat.storage.StoragePath;
 
 /** One file of a bulk load, while it is being written. For one thread at a time. */
 final class StagedFileWriter implements AutoCloseable {
-  /** That of a flush, as other writes get. journal/bulk-load.md compares it with a compaction's. */
+  /**
+   * That of a flush, as other writes get. journal/decisions/bulk-load.md compares it with a
+   * compaction's.
+   */
   private static final FileLayout LAYOUT = FileLayout.small(ShardSettings.DEFAULT.blockBytes());
 
   private final StoragePath path;

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets and scans. No answer leaves until storage has confirmed, after its request arrived, that
- * this server was not fenced. See journal/confirming-reads.md.
+ * this server was not fenced. See journal/decisions/confirming-reads.md.
  */
 public final class ReadHandler {
   private static final Logger log = LoggerFactory.getLogger(ReadHandler.class);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one shard's next compaction: for its garbage, or else for the number of its files. It is
- * asked many times a second, so it keeps its last answer. Thread-safe. See journal/garbage.md.
+ * asked many times a second, so it keeps its last answer. Thread-safe. See
+ * journal/decisions/garbage.md.
  */
 public final class CompactionPolicy {
   /**

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Runs against bytes written, by arithmetic on sizes alone: 400 shards are sealed after each 8 MB
  * of log, and a run is half the size of its edits. It asserts nothing, and runs only when named;
- * {@code journal/shard-runs.md} has the figures.
+ * {@code journal/decisions/shard-runs.md} has the figures.
  */
 class TieringBenchmark {
   private static final int SHARDS = 400;

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * The bytes of a sorted file for each cell, on many kinds of data. It asserts nothing, and runs
- * only when named; {@code journal/column-blocks.md} has the figures.
+ * only when named; {@code journal/decisions/column-blocks.md} has the figures.
  */
 class FileSizeBenchmark {
   private static final int SERIES = 1_000;

@@ -29,7 +29,7 @@ final class ChaosCommand extends DrillSubcommand {
   /**
    * Off by default. It holds the gateway to the same promises; how many more bugs that finds was
    * not measured. It is off because the plain run checks our own client. Turn it on after a change
-   * to the gateway, and before a release. See journal/gateway-bounds.md.
+   * to the gateway, and before a release. See journal/decisions/gateway-bounds.md.
    */
   @Option(
       names = "--gateway",
@@ -40,7 +40,7 @@ final class ChaosCommand extends DrillSubcommand {
    * Off by default. It puts the cluster's own moves, splits and merges among the faults; how many
    * more bugs that finds was not measured. It is off so that the plain run keeps the load of
    * earlier ones, and because three runs of eight failed with it on two cores. Turn it on wherever
-   * there are more cores. See journal/starved-restart.md.
+   * there are more cores. See journal/decisions/starved-restart.md.
    */
   @Option(
       names = "--eager-balancer",
@@ -53,7 +53,7 @@ final class ChaosCommand extends DrillSubcommand {
   /**
    * Off by default. It gains a third of all nodes failing at once, in every way that a rack can. It
    * is off because it needs five more processes, and so that a seed means the run that it did
-   * before. Turn it on before a release. See journal/chaos-extras.md.
+   * before. Turn it on before a release. See journal/decisions/chaos-extras.md.
    */
   @Option(
       names = "--zones",
@@ -65,7 +65,7 @@ final class ChaosCommand extends DrillSubcommand {
    * Off by default. It adds the requests and faults behind bugs that plain chaos missed; the
    * journal lists which kind catches which. It is off because it takes minutes longer, and so that
    * a seed means the run that it did before. Turn it on before a release. See
-   * journal/chaos-extras.md.
+   * journal/decisions/chaos-extras.md.
    */
   @Option(
       names = "--extras",

@@ -33,11 +33,12 @@ final class HostileCommand extends DrillSubcommand {
 
   // Off by default because the gateway is an add-on, which a build need not have. Turn it on after
   // a
-  // change to what every port shares, to cover that port too. See journal/hostile-client.md.
+  // change to what every port shares, to cover that port too. See
+  // journal/decisions/hostile-client.md.
   /**
    * Off by default. It sends noise at a gateway's ports too; how many more bugs that finds was not
    * measured. It is off because a cluster has no gateway unless it is asked for. Turn it on after a
-   * change to the gateway, and before a release. See journal/hostile-client.md.
+   * change to the gateway, and before a release. See journal/decisions/hostile-client.md.
    */
   @Option(names = "--gateway", description = "Run a Bigtable gateway too, and attack its ports.")
   private boolean gateway;

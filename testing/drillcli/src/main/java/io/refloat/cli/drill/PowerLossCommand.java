@@ -53,7 +53,7 @@ final class PowerLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It repeats the power cuts of chaos alone, in about four minutes. It is off
    * because a shape is closer to a real cluster. Turn it on to study a slow start that chaos has
-   * shown. See journal/cold-start.md and journal/starved-restart.md.
+   * shown. See journal/decisions/cold-start.md and journal/decisions/starved-restart.md.
    */
   @Option(
       names = "--like-chaos",

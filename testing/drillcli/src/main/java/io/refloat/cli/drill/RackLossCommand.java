@@ -118,14 +118,15 @@ final class RackLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It adds a takeover to the blackout, and gains no speed. It is off because most
    * racks hold no active coordinator. Turn it on to time the worse case. See
-   * journal/recovery-baseline.md.
+   * journal/decisions/recovery-baseline.md.
    */
   @Option(names = "--with-coordinator", description = "The rack holds the active coordinator.")
   private boolean withCoordinator;
 
   /**
    * Off by default. It adds an election and a takeover to the blackout. It is off because few racks
-   * hold both leaders. Turn it on to time the worst rack to lose. See journal/drill-real-tables.md.
+   * hold both leaders. Turn it on to time the worst rack to lose. See
+   * journal/decisions/drill-real-tables.md.
    */
   @Option(
       names = "--with-leaders",
@@ -135,7 +136,7 @@ final class RackLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It measures the blackout as eca08f7b and earlier builds did. It is off because
    * the probe then also waits among the load's requests. Turn it on to compare with such a build.
-   * See journal/drill-cheap-probe.md.
+   * See journal/decisions/drill-cheap-probe.md.
    */
   @Option(
       names = "--shared-probe",
@@ -145,7 +146,7 @@ final class RackLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It shows that a standby finishes a recovery that has begun; the journal has no
    * figure for it. It is off because it is a second fault. Turn it on after a change to recovery or
-   * takeover. See journal/procedure-takeover.md.
+   * takeover. See journal/decisions/procedure-takeover.md.
    */
   @Option(
       names = "--kill-coordinator",
@@ -155,7 +156,7 @@ final class RackLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It times the worst case, in which whole logs must be split: 7.7 s for 4.5 GB.
    * It is off because servers split ahead as shipped. Turn it on after a change to splitting or
-   * replay. See journal/recovery-unsplit.md.
+   * replay. See journal/decisions/recovery-unsplit.md.
    */
   @Option(names = "--unsplit", description = "Nothing is split ahead of the fault.")
   private boolean unsplit;
@@ -175,7 +176,8 @@ final class RackLossCommand extends MeasuringSubcommand {
   /**
    * Off by default. It lets repair compete with the recovery: 41 segments had their copies again 7
    * s after the fault. It is off because, as shipped, repair waits a minute for a node to return.
-   * Turn it on to see what repair costs clients. See journal/client-bystanders-and-backlog.md.
+   * Turn it on to see what repair costs clients. See
+   * journal/decisions/client-bystanders-and-backlog.md.
    */
   @Option(
       names = "--repair",

@@ -36,7 +36,7 @@ final class SimulationCommand extends DrillSubcommand {
   /**
    * Off by default. It gains faults of the file service that repeat from a seed, and no speed. It
    * is off because it replaces the simulation of the store. Turn it on after a change to the file
-   * service. See journal/storage-simulation.md.
+   * service. See journal/decisions/storage-simulation.md.
    */
   @Option(
       names = "--file-service",

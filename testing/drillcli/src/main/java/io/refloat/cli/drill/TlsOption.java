@@ -18,7 +18,7 @@ final class TlsOption {
   /**
    * Off by default. It puts handshakes and roles under the faults of a drill. It is off because it
    * adds 0.2 to 0.6 s to a blackout, and the recorded figures are without it. Turn it on after a
-   * change to connections, and before a release. See journal/security.md.
+   * change to connections, and before a release. See journal/decisions/security.md.
    */
   @Option(
       names = "--tls",

@@ -71,7 +71,7 @@ final class UpCommand extends Subcommand {
    * Off by default. It gains secrecy and roles, which keep out this machine's other users. It is
    * off because a local cluster listens only on loopback, every client would need a certificate,
    * and it adds 0.2 to 0.6 s to a blackout. Turn it on to try TLS, or on a shared machine. See
-   * journal/security.md.
+   * journal/decisions/security.md.
    */
   @Option(
       names = "--tls",
@@ -81,7 +81,8 @@ final class UpCommand extends Subcommand {
   /**
    * Off by default. It gains Cloud Bigtable's clients and HBase's API, and no speed. It is off
    * because it is one more process, which Refloat's own client does not need. Turn it on for
-   * programs that use those. See journal/gateway-atomic-rows.md and journal/gateway-bounds.md.
+   * programs that use those. See journal/decisions/gateway-atomic-rows.md and
+   * journal/decisions/gateway-bounds.md.
    */
   @Option(
       names = "--gateway",

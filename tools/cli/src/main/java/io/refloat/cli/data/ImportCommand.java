@@ -54,7 +54,7 @@ public final class ImportCommand extends ClientCommand {
   /**
    * Off by default. It was three times as quick on large input, and loads all or nothing. It is off
    * because it pauses the shards for a moment and needs the role admin. Turn it on for more than
-   * some megabytes. See journal/bulk-load.md.
+   * some megabytes. See journal/decisions/bulk-load.md.
    */
   @Option(
       names = "--bulk",

@@ -25,7 +25,8 @@ final class SharedOptions {
    * TLS is off by default. It gains secrecy, and keeps out callers without a certificate of the
    * right role. It is off because it needs certificates, and a node without it listens only on
    * loopback. It costs 0.2 to 0.6 s of a blackout, and about a quarter of the processor time of
-   * single writes. Turn it on for any cluster that spans machines. See journal/security.md.
+   * single writes. Turn it on for any cluster that spans machines. See
+   * journal/decisions/security.md.
    */
   @Option(
       names = "--tls-dir",

@@ -94,7 +94,8 @@ final class MachineUpCommand extends MachineSubcommand {
   /**
    * Off by default. It gains Cloud Bigtable's clients and HBase's API, and no speed. It is off
    * because it is one more process, which Refloat's own client does not need. Turn it on for
-   * programs that use those. See journal/gateway-atomic-rows.md and journal/gateway-bounds.md.
+   * programs that use those. See journal/decisions/gateway-atomic-rows.md and
+   * journal/decisions/gateway-bounds.md.
    */
   @Option(names = "--gateway", description = "Run a gateway for Bigtable's clients, on port 7500.")
   private boolean gateway;
@@ -131,7 +132,7 @@ final class MachineUpCommand extends MachineSubcommand {
    * Off by default. It gains a cluster across machines with no certificates, and none of the cost
    * of TLS: 0.2 to 0.6 s of a blackout, and about a quarter of the processor time of single writes.
    * It is off because whoever reaches a port can then read or destroy everything. Turn it on only
-   * in a network that nobody else can reach. See journal/security.md.
+   * in a network that nobody else can reach. See journal/decisions/security.md.
    */
   @Option(
       names = "--insecure",

@@ -28,7 +28,7 @@ import java.util.Set;
 /**
  * Has two servers inherit a third's shards, and a standby take over, all by the real code. A real
  * loss is nearly always a process's first, and without this half of its processor time goes to
- * linking, interpreting and compiling. See journal/recovery-rehearsal.md.
+ * linking, interpreting and compiling. See journal/decisions/recovery-rehearsal.md.
  */
 public final class Rehearsal {
   private static final List<Address> COORDINATORS =

@@ -37,7 +37,7 @@ final class ClusterIdOption {
   /**
    * Off by default. It gains a refusal of another cluster even at a node's first start; there is no
    * gain in speed to measure. It is off because the id is not known before a cluster's first start.
-   * Give it from then on. See journal/storage-cluster-identity.md.
+   * Give it from then on. See journal/decisions/storage-cluster-identity.md.
    */
   @Option(
       names = "--cluster-id",
@@ -49,7 +49,7 @@ final class ClusterIdOption {
    * Off by default, though {@code machine up} and the shipped configuration give it. It gains the
    * same from the second start on, with no id to be looked up. It is off because such a node has no
    * folder of its own. Turn it on wherever a file outlives the node. See
-   * journal/bug-coordinator-on-the-wrong-storage.md.
+   * journal/bugs/coordinator-on-the-wrong-storage.md.
    */
   @Option(
       names = "--cluster-id-file",

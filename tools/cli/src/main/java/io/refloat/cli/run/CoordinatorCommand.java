@@ -39,7 +39,8 @@ final class CoordinatorCommand extends NodeCommand {
    * Off by default. It gains a restart that reads the whole log, which is what {@code drill
    * coordinator-restart} times; what it saves in writing was not measured. It is off because the
    * log then grows for ever: ten million entries took 16.2 s to read, against 2.7 s from a snapshot
-   * (docs/benchmarks.md). Turn it on only to measure that. See journal/coordinator-restart.md.
+   * (docs/benchmarks.md). Turn it on only to measure that. See
+   * journal/decisions/coordinator-restart.md.
    */
   @Option(
       names = "--no-snapshots",
@@ -59,7 +60,7 @@ final class CoordinatorCommand extends NodeCommand {
    * behind by the length of the outage; there is no gain in speed to measure. It is off because a
    * few wrong clocks could then set the time ahead, which does not heal. Turn it on for one start,
    * after most machines are lost for good and the clocks of the rest have been checked. See
-   * journal/bug-timestamps-without-right-clocks.md.
+   * journal/bugs/timestamps-without-right-clocks.md.
    */
   @Option(
       names = "--trust-clocks",
@@ -72,7 +73,8 @@ final class CoordinatorCommand extends NodeCommand {
    * Off by default. It spares a rack that stalls for 0.2 to 2 s an eviction, and so the moving of
    * its shards. It is off because a real loss then takes 1.8 s longer to detect, and 3.5 s longer
    * with the active coordinator. Turn it on to learn from {@code refloat_rack_longest_gap_seconds}
-   * what a new network does, or if its switches stall often. See journal/detecting-a-lost-rack.md.
+   * what a new network does, or if its switches stall often. See
+   * journal/decisions/detecting-a-lost-rack.md.
    */
   @Option(
       names = "--only-count-verdicts",

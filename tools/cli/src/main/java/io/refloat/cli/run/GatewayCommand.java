@@ -30,7 +30,7 @@ final class GatewayCommand extends NodeCommand {
    * Off by default. It gains {@code NOT_FOUND} for a client that was meant for another instance;
    * there is no gain in speed to measure. It is off so that any client works with the names that it
    * already has. Turn it on where there are several clusters to confuse. No journal entry is about
-   * it; journal/gateway-bounds.md has the gateway's other limits.
+   * it; journal/decisions/gateway-bounds.md has the gateway's other limits.
    */
   @Option(
       names = "--instance",

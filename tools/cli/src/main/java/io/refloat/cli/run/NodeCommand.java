@@ -88,7 +88,7 @@ abstract class NodeCommand extends Subcommand {
    * Off by default. It gains a cluster across machines with no certificates, and none of the cost
    * of TLS: 0.2 to 0.6 s of a blackout, and about a quarter of the processor time of single writes.
    * It is off because whoever reaches a port can then read or destroy everything. Turn it on only
-   * in a network that nobody else can reach. See journal/security.md.
+   * in a network that nobody else can reach. See journal/decisions/security.md.
    */
   @Option(
       names = "--insecure",
@@ -98,7 +98,7 @@ abstract class NodeCommand extends Subcommand {
   /**
    * Off by default. It gains one port and one thread; the time and memory that it saves were not
    * measured. It is off because metrics, alerts, probes of health and the console all need that
-   * port. Turn it on if the port cannot be had. See journal/metrics.md.
+   * port. Turn it on if the port cannot be had. See journal/decisions/metrics.md.
    */
   @Option(
       names = "--no-http",
@@ -111,7 +111,8 @@ abstract class NodeCommand extends Subcommand {
    * touch of memory out of a recovery: heaps touched at the start, with a quicker client, took one
    * from 12.1 to 7.7 s. This option alone was not measured. It is off because it takes the whole
    * heap at once, and needs -Xms equal to -Xmx and Linux 5.14. Turn it on for a node that has its
-   * memory to itself. See journal/cold-start.md and journal/recovery-unsplit.md.
+   * memory to itself. See journal/decisions/cold-start.md and
+   * journal/decisions/recovery-unsplit.md.
    */
   @Option(
       names = "--touch-heap",

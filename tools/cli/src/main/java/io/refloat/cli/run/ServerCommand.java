@@ -36,7 +36,7 @@ final class ServerCommand extends NodeCommand {
    * threads got 45,000 to 47,000 rows a second against 20,000 to 21,000, and one get took 0.4 ms
    * against 1.2. It is off because a server whose clocks stood still would return overwritten
    * values. Turn it on only for machines that are never suspended. See
-   * journal/bug-suspended-server-reads-stale.md.
+   * journal/bugs/suspended-server-reads-stale.md.
    */
   @Option(
       names = "--lease-ms",

@@ -1,37 +1,0 @@
-# `lost abandon` gave up more than was shown if the last node went away after the order
-
-Id: F15. Status: fixed.
-
-Found by: a tester, with real processes, who attacked the fix for [S14](bug-damaged-file-is-given-up-whole.md). It was what was left of that bug and of [F21](bug-abandoning-dropped-a-file-whose-node-paused.md).
-
-## How it showed
-
-A file had one copy left, with one damaged block, which is past the fault model. The operator was shown that damage, and ran `lost abandon`. Before the sound blocks had been copied, the node with that copy went away for over a minute, as in a reboot.
-Then the whole file was lost, with no new question, and the node's return did not bring it back. The tester lost all 20,000 rows, in two runs of two.
-
-## The cause
-
-The shard's record said only that the file was given up. What was left was worked out when the copy began, by [a rule](bug-abandoning-deleted-files-that-could-be-read.md) that passed over any node which had been silent for the whole wait by then.
-
-## The fix
-
-**A node is passed over only if it was silent for the whole wait when the order was given, and still is.**
-
-As the order is submitted, storage records which of the nodes that hold the named files are silent (`SharedStorage.acceptLoss`, `GivenUpNodes`). It uses the catalog's counters, one for each such node, so no format and no message changes.
-A node that answers by the time of a later order is taken back. The copy of a sorted file, of runs or of a log waits for every other node, and says which.
-
-If that node is gone for good, the operator gives the order again. So whatever holds up a shard stays in `lost list`, which files of runs that had been given up did not. Repeating a command with its `--token` is no new order, and gives up nothing more.
-
-## The tests
-
-`AbandonDamagedLogTest.soundBlocksAreKeptThoughTheirLastNodeIsAwayForLongAfterTheOrder` has a sorted file and a file of runs, and `SalvageTest.aNodeThatFallsSilentAfterTheOrderIsWaitedForThoughAnEarlierOrderGaveItUp` a log. All three were seen to fail without the fix.
-`anotherOrderGivesUpThatNodeToo` shows the way out. That a log stays listed while its salvage waits has no test.
-
-## What it cost
-
-- If a node goes away for good between the order and the copy, the shard stays offline until the order is given again. So does one whose order was given to an older build, and not yet carried out.
-- An order takes up to three more calls of the catalog for each node that is concerned, and the catalog keeps a counter for each node that was ever given up.
-
-## What is not covered
-
-It is the node that is given up, and not each of its files. So a second order, which names another lost file on the node that has gone silent since, also ends the first order's wait for it. It does so even if it is cancelled.

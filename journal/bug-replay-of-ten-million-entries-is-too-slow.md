@@ -1,55 +1,0 @@
-# The replay of ten million entries can take over 30 s
-
-Id: K19. Status: fixed. Our own target of 15 s has not been shown.
-
-Found by: the developers, with `drill coordinator-restart`.
-
-## What a user saw
-
-A coordinator that must replay ten million entries with no snapshot has taken from 16 s to over 70 s, depending on the processors that it gets, where the brief allows 30 s. Meanwhile nothing is recovered.
-That needs snapshots to have been off, failing or damaged for a hundred intervals in a row, since a restart from one takes a few seconds. Nothing is lost.
-Keep a standby, which has read the log already; give coordinators processors of their own; and act on the alert `RefloatSnapshotsFailing`.
-
-## What is known
-
-| where | time |
-|---|---|
-| 32 quiet cores | 16.2 s |
-| 32 busy cores | 32.1 s, and 31.9 s on HDFS |
-| eight cores, on HDFS | 47.7 s |
-| three cores of a busy machine, shared with the file service and 600 stand-in servers (this round, seed 449602485) | **not done after 70 s**, when the drill gave up |
-
-The last run was not profiled. [An earlier profile](coordinator-restart.md#replay-is-bound-by-cache-misses) put 82% of the time in applying changes, on one thread, and 2% in fetching the log.
-The changes that it suggested were made then, and the figures above are from after them.
-
-## Why it stayed open
-
-A quicker replay would only move the limit. The fault is that nothing bounds the log: while snapshots fail, the coordinator warns and goes on.
-It could refuse new operations then, but half of the entries are servers' flushes, and to refuse those would stop writes. We judged a slow restart to be the lesser harm.
-
-We looked once more for a bound that does no harm, and found none. The likeliest cause of failing snapshots is full storage, and the cure for that is an operation, `table drop`, which must not be refused.
-While storage takes no files, servers cannot flush either, so the log then grows by little more than operations and one record a second. To write snapshots as logs would pass the test below, but we know of no real fault that refuses files and takes logs of the same size.
-
-## The bound
-
-We built that after all (`SnapshotForm`), for the argument that it completes. A snapshot that storage refuses as a file is written as a log, and so needs nothing that the procedure log does not, except room.
-On full disks it is not tried. But ten million entries are 1 GB, which needs more room than a snapshot. What is left is a bug in the code of snapshots, which the alert reports, and `--no-snapshots`.
-Refusing records at some length would bound those too, but would turn a slow restart into an outage.
-
-## The time
-
-We kept the drill's log of 10,041,486 entries in a file, and replayed it in a bare JVM with a local coordinator's options and the optimising compiler, on three cores of a busy machine.
-
-| | wall | the applying thread | collections |
-|---|---|---|---|
-| before | 29.5, 27.7 s | 23.4, 20.9 s | 6.2, 6.9 s |
-| decoding, and the engine's own records, on a second thread | 24.0 s | 16.2 s | 7.1 s |
-| and touching the shards of 128 changes before applying them | 20.0 s | 13.6 s | 5.5 s |
-
-In proportion, the 16.2 s on a quiet machine become about 12. **That is an estimate:** `./refloat drill coordinator-restart` has not been run since.
-The run of over 70 s had another cause too. A local cluster with more nodes than cores gives every node only the quick compiler.
-What remains is cache misses in hash maps, and the collector, which takes about half of all processor time. Flat arrays in place of an object for each shard and file would cut both.
-
-## Test
-
-`SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged.

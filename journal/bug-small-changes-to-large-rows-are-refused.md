@@ -1,23 +1,0 @@
-# A gateway refuses some small changes to very large rows
-
-Id: G6. Status: open.
-
-Found by: a tester of the clients and connectors, with real processes.
-
-## What a user sees
-
-A delete of a range of time from a column with over 100,000 versions is called invalid, and changes nothing. Delete the whole column, or lower the family's limits.
-
-## What is known
-
-**Cause.** The gateway [reads, decides, and writes if what it read is unchanged](gateway-atomic-rows.md). The store deletes only whole columns, so it puts back every version that stays, and a change has at most 100,000 mutations.
-
-**What was fixed.** A predicate with an exact qualifier and no family was refused too. A selection can now name up to 16 qualifiers in every family, by a column whose family is empty, and the server resolves that against the table as it is then.
-`MutationsTest.aPredicateOnOneSmallCellOfALargeRowIsAnswered` failed without that. With more, or with an older server, the gateway reads the whole row as before.
-
-A predicate on a row of over 32 MB was also refused if it named its qualifiers by a pattern or a range. [Servers now apply those](filters.md), and a costly pattern leaves the shard's lock as any long read does.
-`aPredicateThatNamesASmallCellOfALargeRowByAPatternIsAnswered` failed until then. What servers cannot narrow, such as a condition on the whole row, still has the stated limit of 32 MB.
-
-**What is left has not been tried.** A tombstone for a range of time would change how every read and compaction counts versions. That risks more than a refusal that changes nothing.
-
-**Test.** `MutationsTest.aFewOfVeryManyVersionsCanBeDeleted` is expected to fail.

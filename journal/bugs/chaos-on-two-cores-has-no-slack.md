@@ -1,0 +1,77 @@
+# On two cores, a cold start of the whole cluster can take over 60 s
+
+Id: T1, K9. Status: open.
+
+Found by: the independent hunt at `0c425d1a`.
+
+## What a user sees
+
+If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Nothing is lost, and no answer is wrong.
+Give the nodes more processors, or give clients a longer timeout. In [the closing runs](../runs/closing-runs.md) a wait was 73 s on two cores, and 67 s on three busy ones that also ran two gateways.
+
+## How it shows, and why
+
+`REFLOAT_JAVA_OPTS=-Xmx1g taskset -c 0-1 ./refloat drill chaos --minutes 8` [failed three runs of thirteen](../decisions/starved-restart.md#where-it-ended) on time. The hunt's profile puts two thirds of a return into
+warming sixteen JVMs, which no order of the work avoids. Enough slack would take about a third less work, such as by a lighter transport between nodes.
+
+## What was fixed
+
+In one of those runs the client refused a request as overloaded. A cold server that is catching up answers less than it is offered for a while, which is also what overload looks like.
+
+The client now notes when requests that have waited for a shard are sent to its server. For one timeout after that, it refuses only a request that would miss its deadline, and not one that would wait for half of it.
+`OverloadTest.theBacklogOfAnOutageIsNotTakenForOverloadWhileEveryRequestCanBeInTime` failed without that.
+The cost: a true overload just after an outage builds a longer queue, in which some requests may time out instead of being refused.
+
+## The backlog no longer starts slowly
+
+The client [began a backlog](../decisions/starved-restart.md) with 64 KB in flight. When a call takes a second, that is less than arrives meanwhile. Now the server's credit alone bounds it, and the oldest still go first.
+The backlog waits in the clients, so a server sees it only as a slow log: one append after another takes over 62 ms. While that is so, splitting ahead waits, for at most 60 intervals or 8 MB.
+In the minute after a recovery, compactions then wait too, unless their shard is behind, and flushes for age and of bequests wait six times as long, as they now do under any backlog.
+
+This is the hunt's patch, with one change. It let compactions wait whenever the log was slow, so on storage that is always slow they did not begin until files piled up.
+`UpkeepTest.aLogThatIsAlwaysSlowDoesNotPutCompactionsOffForEver` fails without the limit of a minute.
+
+These failed without the patch: `NewOwnerTest.theBacklogOfAShardThatOpensJustInTimeIsAnsweredWithinAMinute`, `UpkeepTest.anHeirPutsOffTheFlushOfItsBequestWhileItsLogIsSlow` and `SplitAheadTest.roundsWaitWhileTheLogIsSlowButNotWithALongTail`.
+The cost: a server that dies while its log is slow leaves a longer tail, dead logs are released up to 25 s later, and a cold server gets more at once. We did not measure `drill overload` or `drill rack-loss` again.
+
+## The runs
+
+All were on two cores with `-Xmx1g`, one after another. Nothing else was meant to use those two, but the rest of the machine was very busy, with a load of 80 to 160 on 32 cores.
+
+| `drill chaos --minutes 8` | acknowledged writes | faults | longest wait | |
+|---|---|---|---|---|
+| seed 993923699, before flushes and compactions waited as they should | 370,525 | 99 | 51.9 s | **failed**: 24 probes were refused. Nothing lost, and no wrong answer |
+| seed 1084549 | 407,854 | 75 | 54.8 s | passed, with three waits of over 52 s |
+
+There was no time for seeds 1476067351, 11627574 and 317658881, for fresh ones, or for `--eager-balancer`.
+
+The slow start once collapsed under `drill power-loss --like-chaos --data-mb 30 --outage 35s`, so we ran that too, with one loss and seed 1. All passed. The gain is a few seconds, which is also how much two like runs differ.
+
+| in the order of running | shards open, s | probes answered, s | backlog gone, s |
+|---|---|---|---|
+| with the patch | 27.5 | 40.0 | 41.9 |
+| without | 28.4 | 41.8 | 45.1 |
+| without | 30.0 | 48.3 | 52.2 |
+| with | 30.4 | 42.3 | 45.0 |
+| with | 24.0 | 37.8 | 40.0 |
+
+## A slow spell is no longer taken for overload
+
+In the run above that failed, every disk had been 1.7 s slow for 16 s, and the client refused probes within 0.2 s of the end of that. It went by the rate of answers in its last window of 17.5 s, and a server that falls behind looks the same whether the load has grown or its disks are slow.
+
+The client now remembers the most requests of each kind that a table has answered it in one window (`PeakThroughput`). While it offers no more than one and a half times that, it takes slowness for a fault, and refuses nothing until that has lasted for a whole timeout, or a request has timed out.
+`OverloadTest.aSlowSpellUnderTheUsualLoadIsWaitedOutWithNoRefusal` fails without that. `drill overload` passed once with it (seed 1192240443).
+The cost: when capacity falls for good, or *other* clients bring the overload, a steady client's requests may time out for one or two timeouts before it refuses them at once.
+
+These runs were on two cores with `-Xmx1g`, while the rest of the machine was busy. None of the violations that we read was a refusal, but neither was there one in the run without the fix, so only the test shows the cure.
+
+| `drill chaos --minutes 8` | acknowledged writes | faults | longest wait | |
+|---|---|---|---|---|
+| seed 993923699, without the fix | 353,945 | 89 | 54.3 s | passed |
+| seed 993923699 | 132,453 | 31 | 60.3 s | **failed** after a power cut: a coordinator was active after 36 s, and all shards were open after 50 s |
+| seed 11627574 | 106,276 | 19 | 62.7 s | **failed** likewise: 36 s and 60 s |
+
+## What is left
+
+**There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.
+It shows only that part of the bug, since virtual time has no cold JVMs.

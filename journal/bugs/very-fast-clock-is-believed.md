@@ -1,0 +1,99 @@
+# A monotonic clock that runs at many times its rate expires cells early
+
+Id: C48. Status: open.
+
+Found by: the developer, in virtual time, while attacking the fix of [C46](quick-small-leaps-add-up.md).
+
+## What a user saw
+
+One machine's monotonic clock gains over 2 s within about a quarter of a second, smoothly or in leaps of under half a second. Cells with a limit on age then expire early on every server, and timestamps are as far ahead.
+In virtual time, ten times the true rate cost nothing. Twelve times, for 20 s, cost 5 s on the coordinator's machine, and fifteen times cost 140 s on another. If the machine's timers do not speed up with its clock, five times can be enough.
+With real processes, ten times was outvoted on idle processors, though cells expired up to 1.1 s early. On busy ones, where calls took up to 2 s, eight and ten times were believed.
+It takes a faulty hypervisor or processor. Stop that machine.
+
+## Cause
+
+No look at the clock is late, so the process sees no gap. Outvoting it takes a timer and a round trip, and by then its lead is over 2 s. Such a lead is believed on one machine's word.
+
+## What was tried
+
+A coordinator now asks witnesses at the pace of its own clock, as servers do. That [cured rates up to ten](fast-coordinator-outran-the-heartbeats.md) (C60). No pace is enough for every rate.
+
+We then built the rule that a far lead counts only from two machines, and that two witnesses take back a lead of any size. This page's test passed with it, and `twoMachinesOfThreeThatWereSuspendedTogetherDoNotOutvoteTheCoordinator` failed: timestamps were behind. It was undone.
+
+No rule passes both. Of three machines, one that gains 3 s between two messages shows the same readings as two that were suspended for 3 s, as two virtual machines of one host can be.
+Either the two catch up with the third, or they outvote it. We keep what is right after the suspension, which is the likelier fault.
+
+## What is cured, and what is left
+
+That argument overlooked that suspended machines do not answer. With [anchored clocks](../decisions/anchored-clocks.md) both tests pass, and no lead is believed on one machine's word while another's clock answers (`RunningTimeTest.norDoesOneAtSixtyTimesItsRate`).
+
+A fast clock was still believed while its machine had the only anchored clocks. On HDFS that follows a cold start during which every other server and coordinator is away, or too slow for that clock's timeouts.
+On the file service it took a new coordinator, which inherited no anchors of file nodes, and the restart of every other server.
+With two machines, on any storage, it was believed if it [turned fast just as its calls went unanswered](../runs/independent-test-of-time.md), and such leads added up (`FastClockTest.norOneSoundOne`).
+
+Three changes ended those. One machine's lead now always needs a second machine's word.
+
+- **Rule 2 needs another's wall clock with two machines too.** That had been left out because a suspension could then put timestamps behind, which [the carried time](../decisions/carried-time.md) has cured.
+  A lead that is within a second of that wall clock is believed at once, as it cannot add up. Without that, suspensions of 0.7 s left timestamps a second behind.
+- **A new coordinator inherits the anchors of file nodes from the servers,** which show them while no coordinator tells them the time. We had planned to log them. But a server whose clock could be believed has run on, and so has them, and nothing need be stored.
+- **A cold start on one machine's word goes no further than most wall clocks,** if those have reached the record. That covers file nodes that restarted too. Its price: if most wall clocks jump back just then, by less than the time since the record, timestamps follow them until they return.
+
+That left a cluster in which only one machine has a clock. It sees the same in four minutes at twice the rate as in eight at the true one. We argued that a client's clock would be one word against one, and that clients are suspended far more often than servers run fast.
+
+The other machine need not be away for long, since the wait before a cold start is counted on the fast clock. These runs of `MixedFaultsRun` have two machines, with the file nodes on them, and were still wrong after the three changes.
+With file nodes on other machines, none of them is 0.3 s early or ahead.
+
+| seed | the sound machine, while the fast one made a cold start | early | stamps ahead |
+|---|---|---|---|
+| 9306 | Cut off, and later without power for 33 s | 8.6 s | 19.2 s |
+| 9309 | Without power for 1.1 s | 3.5 s | 3.8 s |
+| 9329 | Paused | none | 22.2 s |
+
+In each, storage took the coordinator's log while no other machine showed a clock, as HDFS would. We built two cures for that in "Hold a cold start to another machine's clock, or make none", and took them out in "Let the last machine make its cold start again".
+
+| cure | the three seeds | what it broke |
+|---|---|---|
+| A. No cold start while a file node is silent and no other machine answers | 9306 is not early, but 45 s late. 9309 is 3.4 s early, and 9329 is 15 s ahead | See the third row |
+| B. With no majority of wall clocks, another machine's limits the cold start | No gain: 8.4 and 3.2 s early, and 9329 is 59 s ahead | No existing test of time |
+| Both | 9306 and 9309 are not early. 9329 is 59 s ahead, which we did not trace | Three cases of `RunningTimeWithFileNodesTest`, such as `theFirstMachineToComeBackLeavesNoTimestampsAheadAndTheOthersSetTheTimeRightAtOnce`. A sound machine that is alone opens no shard, or refuses tables with a limit on age, for over 60 s |
+| A, also where storage has no clocks | Not run | In `aFastClockThatNoOtherAnswersExpiresNothingEarly` the last machine takes no write in 60 s, before any clock is faulty |
+
+So we concluded that a lone machine either believes its clock or stops serving. One doubt is left: in these simulations storage goes on taking logs after its file nodes have died, which the real file service cannot do.
+There a lone machine has no log and makes no cold start, so these seeds and the price of A may both belong to HDFS alone. That was not tried with real processes.
+
+**Tests.** `FastClockTest.norOneSoundOne` and `aNewCoordinatorDoesNotBelieveTheOnlyServerThatRanOn` failed before these changes.
+
+## Clients as a second clock
+
+[An independent reader](../runs/promise-check-version-6.md#the-arguments-that-no-cure-exists) refuted that conclusion. A suspended client shows one gap, where a fast server shows a steady gain. And nobody need know whose clock is wrong: ageing cells at the slower rate loses nothing.
+
+- A server or coordinator is *alone* if no other machine has had a say in its time for half a second. It says so in every reply, also to the held call for shard maps, which even an idle client makes.
+- Such a client then calls `ClientClocks.Compare` without a pause. The node holds each call for a heartbeat of its own clock, or up to 2 s among hundreds of clients, for those that show no gain. A cluster that is not alone pays nothing.
+- The client brings back the node's last reading with its own clock. That bounds their offset from both sides, so no delay looks like a gain (`ClockGain`). A gain of over 0.1 s at once counts only if it goes on within four comparisons.
+- A server takes the gain off its time of expiry and its marks at once. The coordinator then records a step that lowers every former line by the gain (`TimeSteps.afterGain`), so it reaches all servers and outlasts a restart. No stored form changed.
+
+| | before | after |
+|---|---|---|
+| seed 9306, early | 8.6 s | none |
+| seed 9309, early | 3.5 s | none |
+| the next 16 seeds with two machines (9310 to 9366), worst early | not run | 0.97 s |
+
+The price is lateness, as after any step. Cells live longer by the gain until their limit, or three minutes, has passed since: up to 138 s in those seeds, whose cells live for 15 s. A client whose clock is slow does the same to a sound machine that is alone, and the coordinator logs a warning. It can at worst stop cells from ageing.
+
+| option | why not |
+|---|---|
+| Compare the clocks that writes already carry | It misses readers and idle clients. And the first request after a silence cannot be judged, so it would have to be refused |
+| Compare only at the coordinator | A cluster of one machine serves without one |
+| Compare only four clients | Built first. An independent reader put four on the faulty host, and they kept a sound one out for ever |
+| Set the running time back | That is a cold start, four times a second |
+| Count a single gap too | Every suspension of a client would show expired cells for as long |
+
+## What is left
+
+1. **What the clock gains while nobody compares.** No process on another machine is connected, or it is a client of an earlier release, or the gain begins and ends within one comparison. The machine then sees what a sound one sees in a longer time, beside a client that was suspended. An idle client joins in within 3 s of the node's clock.
+   `LoneMachineTest.cellsLastThoughNoClientIsConnected` is expected to fail.
+2. **Timestamps are ahead** (18.2, 3.7 and 7.1 s in the three seeds). A fast machine with a sound client sees the same as a sound machine with a slow one, and here neither choice is harmless.
+   Several clients that agree are no majority: nothing shows that they have separate hosts, and whoever may read could pass for many and set every timestamp back.
+
+**Tests.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` was this bug's expected failure, and passes unchanged. `LoneMachineTest` has rates up to 60, a slow link, no coordinator, a power cut, many clients, and a client that is suspended.
