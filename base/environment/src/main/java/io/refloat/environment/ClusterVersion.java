@@ -18,8 +18,11 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** docs/upgrading.md lists what this adds. */
   public static final ClusterVersion V7 = new ClusterVersion(7);
 
+  /** docs/upgrading.md lists what this adds. */
+  public static final ClusterVersion V8 = new ClusterVersion(8);
+
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = V7;
+  public static final ClusterVersion NEWEST = V8;
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;

@@ -11,20 +11,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               7, c7de1486",
-    "LOG_ENTRY,          7, 8f0377ed",
-    "BLOCK,              7, ca66ba06",
-    "COLUMN_BLOCK,       7, c99480a8",
-    "SORTED_FILE,        7, 066fd1d9",
-    "SUMMARIZED_FILE,    7, d7a7b5d9",
-    "DEDUP_TABLE,        7, e8264628",
-    "MANIFEST,           7, 9c999c05",
-    "LOCATOR,            7, 49594c69",
-    "FRAMES,             7, cdf6962c",
-    "CATALOG_COMMAND,    7, 0f10f5b9",
-    "CATALOG_SNAPSHOT,   7, 0741d8cd",
-    "PROCEDURE_LOG,      7, 69901d99",
-    "PROCEDURE_SNAPSHOT, 7, c5bb5baf",
+    "EDIT,               8, c7de1486",
+    "LOG_ENTRY,          8, 8f0377ed",
+    "BLOCK,              8, ca66ba06",
+    "COLUMN_BLOCK,       8, c99480a8",
+    "SORTED_FILE,        8, 066fd1d9",
+    "SUMMARIZED_FILE,    8, d7a7b5d9",
+    "DEDUP_TABLE,        8, e8264628",
+    "MANIFEST,           8, 9c999c05",
+    "LOCATOR,            8, 49594c69",
+    "FRAMES,             8, cdf6962c",
+    "CATALOG_COMMAND,    8, 0f10f5b9",
+    "CATALOG_SNAPSHOT,   8, 0741d8cd",
+    "PROCEDURE_LOG,      8, 69901d99",
+    "PROCEDURE_SNAPSHOT, 8, c5bb5baf",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
