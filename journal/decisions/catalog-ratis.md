@@ -63,7 +63,7 @@ same time at a load average of about 100:
 
 A member that is only a little behind now also keeps its own snapshot rather than copying another's.
 After these two changes, and on a quiet machine, the restart took 6.0 and 6.1 s
-([benchmarks](../../docs/benchmarks.md)).
+([benchmarks](../runs/earlier-benchmarks.md)).
 
 By hand, on a local cluster: a leader frozen for 67 s followed again within 3 s of waking.
 

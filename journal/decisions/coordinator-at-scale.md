@@ -1,7 +1,7 @@
 # The coordinator under 600 and 2,000 servers
 
 `./refloat drill fleet` puts real coordinators under stand-in servers that hold no data.
-[The benchmarks](../../docs/benchmarks.md#the-fleet) have its closing runs. This is what the earlier ones showed.
+[The benchmarks](../runs/earlier-benchmarks.md#the-fleet) have its closing runs. This is what the earlier ones showed.
 
 ## The drill
 

@@ -71,4 +71,4 @@ for the entries after it, 1.0 to fence the log and resume, and 0.2 for the opera
 loading the snapshot in two noisy pairs of runs, and huge pages nothing; neither was adopted.
 
 On a quiet machine (seed 1562898895, 10,042,044 entries) the three took **16.2 s** (35 s), 2.7 s (11 s) and 2.1 s (3.3 s):
-only the full replay still misses its target. See [the benchmarks](../../docs/benchmarks.md#coordinator-restart).
+only the full replay still misses its target. See [the benchmarks](../runs/earlier-benchmarks.md#coordinator-restart).

@@ -3,7 +3,7 @@
 **Problem.** Chaos mixes faults at random, ends most of them within seconds, and allows 60 s. So it rarely holds a given partial fault for long
 enough to matter, and it cannot say what each fault costs. The known limits on time had been found by reading. We wanted a table like that of
 CockroachDB's failover tests: one role, one fault, held under load, and the longest that any request waited.
-[The figures](../../docs/benchmarks.md#failover) are with the benchmarks.
+[The figures](../runs/earlier-benchmarks.md#failover) are with the benchmarks.
 
 ## What a case is
 

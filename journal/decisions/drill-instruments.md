@@ -1,7 +1,7 @@
 # Instruments for a blackout of under a second
 
 The drills were written when a blackout took 5 to 50 s. Before any speed work we went through them for what would
-distort one of half a second, or flatter it. [docs/benchmarks.md](../../docs/benchmarks.md) lists the commands. The figures
+distort one of half a second, or flatter it. [earlier-benchmarks.md](../runs/earlier-benchmarks.md) lists the commands. The figures
 here are from the `tiny` shape on a machine with a load average of 50 to 250, and say nothing about speed.
 
 ## The probe

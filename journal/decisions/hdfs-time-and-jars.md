@@ -1,6 +1,6 @@
 # HDFS: silent DataNodes, and keeping Hadoop out of the way
 
-[The fence](hdfs-fencing.md) makes HDFS safe for us. This entry is about time. All runs are in [the benchmarks](../../docs/benchmarks.md#on-hdfs).
+[The fence](hdfs-fencing.md) makes HDFS safe for us. This entry is about time. All runs are in [the benchmarks](../runs/earlier-benchmarks.md#on-hdfs).
 
 ## The survivors' logs
 

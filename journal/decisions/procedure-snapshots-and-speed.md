@@ -37,6 +37,6 @@ blocks of 256 KB ahead, rather than 1 MB at a time, and are due every 100,000 re
 The longest query took 75 to 312 ms in these runs, but behind 4,000 clients on a saturated core, and young collections
 alone took up to 324 ms. So the benchmark now ends with a light load, to measure what snapshots delay.
 
-On a quiet machine (one run, in [benchmarks](../../docs/benchmarks.md)) the rates were 271, 292 and 328 with none blocked,
+On a quiet machine (one run, in [benchmarks](../runs/earlier-benchmarks.md)) the rates were 271, 292 and 328 with none blocked,
 and 256, 294 and 292 with 10,000. The longest query took 59 ms, and 41 ms under the light load. A restart from a
 snapshot took 0.23 s, and replaying 10 million records 4.3 s. The misses above were mostly the busy machine.

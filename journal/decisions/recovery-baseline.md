@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `980cd63`, tagged `baseline`, recovers by the brief's own method (design A): fence, split by shard to storage, replay.
-Later work is measured against it. [docs/benchmarks.md](../../docs/benchmarks.md) has the machine, seeds and phases.
+Later work is measured against it. [earlier-benchmarks.md](../runs/earlier-benchmarks.md) has the machine, seeds and phases.
 
 | `./refloat drill ...` | figure | at commit |
 |---|---|---|

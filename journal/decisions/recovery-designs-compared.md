@@ -6,7 +6,7 @@ grow with the log. We built all three, and ran them on the same traffic.
 
 `./refloat drill rack-loss --shape twentieth [--log-mb 256]`. C ships; B adds `--unsplit`; A adds that and
 `--coordinator-option=--recovery=storage`, at `d0c163b`. A cell is the range over the runs, which
-[docs/benchmarks.md](../../docs/benchmarks.md#at-twentieth) lists. Unless it says otherwise, each lost server had 2 GB of log.
+[earlier-benchmarks.md](../runs/earlier-benchmarks.md#at-twentieth) lists. Unless it says otherwise, each lost server had 2 GB of log.
 
 | | A | B | C |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 With design A, splitting took 3.6 to 4.9 s of a blackout of 4.3 to 6.3 s at `small`, and 28 to 43 s at `twentieth`
-([benchmarks](../../docs/benchmarks.md)). Design B removes passes over the network, but still reads and replays every
+([benchmarks](../runs/earlier-benchmarks.md)). Design B removes passes over the network, but still reads and replays every
 unflushed edit. Only work done before the death can make the blackout independent of the log's length.
 
 ## What we built

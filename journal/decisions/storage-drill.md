@@ -45,7 +45,7 @@ judged, except that two minutes without an answer is a violation.
 
 All on 32 cores shared with other builds and tests, so the waits say nothing about the targets of 100 ms for a fence
 and 500 ms for a stall. On a quiet machine, three runs had a fence p99 of 272, 90 and 96 ms, and a paused file node
-stalled a writer for 116-124 ms ([benchmarks](../../docs/benchmarks.md)).
+stalled a writer for 116-124 ms ([benchmarks](../runs/earlier-benchmarks.md)).
 
 | `refloat drill storage` | load average | violations | writes | faults | fence p99 | longest stall |
 |---|---|---|---|---|---|---|

@@ -51,4 +51,4 @@ machine's share from ours. Before repair existed the same seed lost data, as bad
 
 On a quiet machine the same seed gave stalls of 119 ms for a paused node and 109 ms for a paused rack, and a fence p99 of
 90 ms, so most of it was the machine's. One other seed of two still missed the fence's target
-([benchmarks](../../docs/benchmarks.md)).
+([benchmarks](../runs/earlier-benchmarks.md)).

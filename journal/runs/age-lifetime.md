@@ -28,7 +28,7 @@ from the second run on `--writes-per-s 4000` in place of 8,333. The 27 JVMs stil
 | 4 | 320, 4.5 | 1.04; 1.15, **1.78**, **3.21**, 1.28, 1.25 | no violation |
 
 The first three ran before files' locators were recorded, when opening a shard still asked the catalog about each file. That probably explains the first two, in which opening took 1.3 and 1.0 s.
-[The benchmarks](../../docs/benchmarks.md#a-cluster-that-has-lived) have the other figures of the two whole runs.
+[The benchmarks](earlier-benchmarks.md#a-cluster-that-has-lived) have the other figures of the two whole runs.
 
 No loss had the steps of 5 s that the independent run met. Those of 1.66 and 3.21 s were slower in every phase, even the fence. We take that for the full machine, but have not shown it. In the fourth run the disks were also being evened out between the losses.
 With data at rest, opening took 0.25 to 1.25 s and the clients' first answers 0.2 to 1.1 s. The live load adds more than the smaller files hold, so they are merged away, and **the target of five files a shard was missed**. The usual heaps make shards twice as large, which should help, and has not been run.

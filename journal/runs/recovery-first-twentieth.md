@@ -2,7 +2,7 @@
 
 `./refloat drill rack-loss --shape twentieth --seed 270954102`: 2 of 30 servers lost with 4.5 GB and 40 million edits
 unflushed. The small shapes had passed. The machine was shared with other work (load average 150 to 350), so the
-times here overstate what 32 cores do; [docs/benchmarks.md](../../docs/benchmarks.md) has quiet ones. A slow machine is
+times here overstate what 32 cores do; [earlier-benchmarks.md](earlier-benchmarks.md) has quiet ones. A slow machine is
 within the promise, though, and what it showed was real.
 
 ## What happened

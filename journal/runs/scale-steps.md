@@ -1,7 +1,7 @@
 # Thirty servers, then 120, then 600
 
 A minute of the full cluster costs 25 core-hours, so the problem was to learn as much as possible before paying for it.
-[The benchmarks](../../docs/benchmarks.md#tidewells-size-on-188-machines) have every run. This is what each step changed.
+[The benchmarks](earlier-benchmarks.md#tidewells-size-on-188-machines) have every run. This is what each step changed.
 
 ## Before any machine
 

@@ -46,7 +46,7 @@ Gets follow only a fifth of the expiring cells. No extra lateness was excused.
 ## What it shows
 
 - **Every run, old and new, missed the targets** of 1 s from detection, 4 s from the fault, and for bystanders a p99 of 100 ms and no wait over 1 s.
-  Neither side reproduced [the 0.95 to 1.02 s](../../docs/benchmarks.md#at-twentieth) of an earlier commit, which was not run here.
+  Neither side reproduced [the 0.95 to 1.02 s](earlier-benchmarks.md#at-twentieth) of an earlier commit, which was not run here.
 - **The new side's p99 was about twice the old's before any fault**, in all three pairs, even in the run that waited least for the host.
 - In the two slow runs, detection took over 4 s instead of about 2, and every later phase was longer too.
 - The waits for the host do not rank the runs: the worst run waited less than two of the old ones. But they are totals, and say nothing of the seconds of the blackout.

@@ -23,7 +23,7 @@ The first profile had a million records and the second half a million, on anothe
 
 ## What came of it
 
-**Not a gain that we can show.** [In three runs of each commit](../../docs/benchmarks.md#ycsb), C went from 20,652 to 23,389 and E from 3,934 to 3,881, and runs of one commit differed by more than that. Half a million records nearly fitted the old cache too.
+**Not a gain that we can show.** [In three runs of each commit](earlier-benchmarks.md#ycsb), C went from 20,652 to 23,389 and E from 3,934 to 3,881, and runs of one commit differed by more than that. Half a million records nearly fitted the old cache too.
 
 What is left is flat: no method has 5%. Most of a get is the call around it, since 64 threads that each wait for their answer leave little to batch. A scan makes three objects for each cell before it has bytes to send.
 Encoding a page straight from the blocks would save up to a quarter of a scan, and is the next thing to try. It needs a reply type that holds encoded rows, in the simulated network too.
