@@ -26,7 +26,7 @@ A fourth case was listed here: an expired cell showed again when most clocks wen
 
 We made the second case smaller by letting file nodes and standbys vote, and by stepping to [what most clocks have reached](../decisions/anchored-clocks.md#the-vote). Members of the catalog and the nodes of HDFS do not.
 
-## Two parts that had a cure after all
+## Parts that had a cure after all
 
 ### A whole shard stayed ahead (C1, C6)
 
@@ -73,15 +73,49 @@ A request that was held up looks the same, so the refusal is one that clients re
   Cells that servers stamped are in no danger, and `Admin.trustingClusterTime` is for whoever knows that there are no others. Bigtable's admin calls show no clock, so there it is the gateway's.
 - The lag was worked out when a call arrived, before a server that had just woken had caught up. It is now worked out under the shard's lock.
 
-**Two narrow cases of a first limit are left, and they do have a cure, which is not built.** The operator's clock may be ahead with the cluster's while the writers' are right. Or the time may step between an alteration's submission and its end.
-Young cells then go at once, though `undo` brings them back for a day. A shard could store when it last took a timestamp from a client that was behind, and by how much, and apply a new limit that much later. That needs a new stored form.
-
 The price is that one client or gateway whose clock is over 10 s slow gets errors, where it got cells that lived that much less. A gateway's slow clock does not matter to callers that show their own.
 
 Tests: `RunningTimeTest` has `aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot`, `aCellThatAClientStampedIsRefusedOrLastsItsLimitThoughAllClocksAreAhead` and `noLimitOnAgeIsGivenWhileAllClocksAreAheadOfTheOperators`.
 The gateway's is `CallersClockTest.aPutThatWouldExpireSoonerThanItsCallerExpectsIsRefused`.
 
 C5 has no such part. With half of the machines up, two right clocks after a long outage send the same messages as two wrong ones after a short one.
+
+### A limit that comes after the cell (C4)
+
+[The next reader](../runs/promise-check-version-7.md#the-cures-and-what-is-left) showed that to ask the operator's clock is not enough. It may be ahead with the cluster's while the writers' are right, or the time may step while the alteration waits. Nothing guarded a restore.
+
+So we listed every way in which a timestamp gets into a cluster, and not the operations that can expire it. A cell whose writer agreed with the cluster is safe from any later limit or step, because its [line](../decisions/cluster-time.md#how-it-works) is remembered. That leaves these:
+
+| it comes from a clock that is over 10 s behind, by | what happens |
+|---|---|
+| a put to a family with a limit | It is refused, as above |
+| a put to a family with none | It is taken. The shard first logs a `WriterLag`: how far behind, and until when. Any later limit goes by that clock, until it has passed since that put |
+| a bulk load with timestamps, or the restore of a backup | It is refused, with or without a limit. Both are rare, and can be repeated |
+
+A clone, a snapshot's restore and an undo need no rule, since they bring no new timestamps. The lines are the cluster's, and the lags are in the files.
+A lag is stored with the [horizons](../decisions/horizons.md), so it is inherited as they are. A writer that stays behind costs each of its shards one small edit a second.
+
+| option for the put | verdict |
+|---|---|
+| Refuse it too | Three lines, and one rule. But Google's Java client stamps every cell, so a slow clock would stop its writes to tables in which nothing ever expires |
+| Add the writer's clock to the cluster's lines | No new stored form, but one slow client would hold up expiry in every table |
+| Record it in the family's schema | The put would wait for a coordinator |
+| Have shards refuse the alteration | It needs a second phase, since puts go on meanwhile. A lag of 11 s would bar a limit of a year for a year |
+| **Log it in the shard, and expire that much later** | Taken. Nobody can tell whose clock was right, so expiry is either late or early, and late loses nothing |
+
+We found three neighbours while building it:
+
+- **Raising the limit** ends the old one by the cluster's time, which would have taken the cell after all. So ended limits heed the lag too. No horizon covers what they hide, so there the lag reaches only its own rows, or a merge would bring cells back.
+- **A shard that is opening** may write files before it has read all lags. Those rewrites drop nothing for its age.
+- **Once the clocks are mended** the lag would count twice. A step back is therefore taken off it.
+
+The price is that the shard's other cells of that family expire late by the lag too, once. A put that was held up for over 10 s looks like a slow clock.
+A limit that is raised after the mending, but before the true time has reached the wrong one, still heeds the whole lag. It may then keep cells that had expired and that no read had met.
+
+Lags are logged from version 8 on. For earlier cells the operator's clock is the only one left to ask, so `AgeLimitCheck` stays.
+If that is wrong alike, they look like cells that are so much older. So does a backup that such an operator restores: every byte and every clock is as for a backup of that age. Both belong to the third row of the first table.
+
+`LaggingWritersTest` has the cases.
 
 ## Attempts to break it
 

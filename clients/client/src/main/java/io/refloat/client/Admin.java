@@ -84,8 +84,9 @@ public final class Admin {
   }
 
   /**
-   * The same, but it lowers a limit on age even while this machine's clock is over 10 s behind the
-   * cluster's time. That is safe only if the cluster is right, or servers pick all the timestamps.
+   * The same, but it lowers a limit on age, or restores a backup, even while this machine's clock
+   * is over 10 s behind the cluster's time. That is safe only if the cluster is right, or servers
+   * pick all the timestamps.
    */
   public Admin trustingClusterTime() {
     var none = new AgeLimitCheck(environment, Long.MAX_VALUE);

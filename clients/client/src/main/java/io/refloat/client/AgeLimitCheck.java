@@ -12,8 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Refuses to lower a limit on age while the cluster's time is ahead of this client's clock. Cells
- * that clients have stamped, or stamp before the limit is in force, would expire early. See
+ * Refuses to lower a limit on age, or to restore a backup, while the cluster's time is ahead of
+ * this client's clock. Cells would expire early if no shard has seen their writers' clocks: those
+ * of another cluster, and those from before version 8. See
  * journal/bugs/timestamps-without-right-clocks.md.
  */
 record AgeLimitCheck(Environment environment, long mostLagMicros) {
@@ -21,10 +22,10 @@ record AgeLimitCheck(Environment environment, long mostLagMicros) {
   CompletableFuture<?> of(
       SubmitRequest request, Supplier<CompletableFuture<ListTablesReply>> list) {
     Map<String, Long> ages = agesIn(request.getAlterTable());
-    if (ages.isEmpty()) {
+    if (ages.isEmpty() && !request.hasRestoreBackup()) {
       return CompletableFuture.completedFuture(true);
     }
-    return list.get().thenAccept(cluster -> check(request.getTable(), ages, cluster));
+    return list.get().thenAccept(cluster -> check(request, ages, cluster));
   }
 
   private static Map<String, Long> agesIn(AlterTable alter) {
@@ -35,21 +36,29 @@ record AgeLimitCheck(Environment environment, long mostLagMicros) {
     return ages;
   }
 
-  private void check(String table, Map<String, Long> ages, ListTablesReply cluster) {
+  private void check(SubmitRequest request, Map<String, Long> ages, ListTablesReply cluster) {
     long lag = cluster.getTimeMicros() - environment.wallMicros();
     if (lag <= mostLagMicros) {
       return;
     }
+    if (request.hasRestoreBackup()) {
+      throw behind("the restored cells could expire early", lag);
+    }
+    String table = request.getTable();
     for (TableSummary summary : cluster.getTablesList()) {
       for (FamilySchema family : summary.getSchema().getFamiliesList()) {
         Long age = summary.getSchema().getName().equals(table) ? ages.get(family.getName()) : null;
         if (age != null && (family.getMaxAgeMicros() == 0 || age < family.getMaxAgeMicros())) {
-          throw RefloatException.invalid(
-              ("the limit could expire cells of family '%s' early, because this client's clock is"
-                      + " %d s behind the cluster's time; set whichever clocks are wrong")
-                  .formatted(family.getName(), lag / 1_000_000));
+          throw behind(
+              "the limit could expire cells of family '%s' early".formatted(family.getName()), lag);
         }
       }
     }
+  }
+
+  private static RefloatException behind(String danger, long lagMicros) {
+    return RefloatException.invalid(
+        "%s, because this client's clock is %d s behind the cluster's time; set whichever clocks are wrong"
+            .formatted(danger, lagMicros / 1_000_000));
   }
 }

@@ -46,24 +46,30 @@ final class FileMaker {
 
   private final ShardContext context;
   private final ShardHost host;
+  private final ShardSchema schema;
   private final KeyRange range;
   private final Queue<StoragePath> abandoned;
 
-  FileMaker(ShardContext context, ShardHost host, KeyRange range) {
-    this(context, host, range, new ConcurrentLinkedQueue<>());
+  FileMaker(ShardContext context, ShardHost host, ShardSchema schema, KeyRange range) {
+    this(context, host, schema, range, new ConcurrentLinkedQueue<>());
   }
 
   private FileMaker(
-      ShardContext context, ShardHost host, KeyRange range, Queue<StoragePath> abandoned) {
+      ShardContext context,
+      ShardHost host,
+      ShardSchema schema,
+      KeyRange range,
+      Queue<StoragePath> abandoned) {
     this.abandoned = abandoned;
     this.context = context;
     this.host = host;
+    this.schema = schema;
     this.range = range;
   }
 
   /** For files that speak only for some of the shard's rows. */
   FileMaker within(KeyRange part) {
-    return new FileMaker(context, host, range.intersect(part), abandoned);
+    return new FileMaker(context, host, schema, range.intersect(part), abandoned);
   }
 
   static void check(BooleanSupplier cancelled) {
@@ -172,7 +178,7 @@ final class FileMaker {
       SortedFileWriter writer,
       UnaryOperator<StoredCell> ofKept,
       BooleanSupplier cancelled) {
-    var filter = new CompactionFilter(host.schema(), host.agreed(), horizons, reach);
+    var filter = new CompactionFilter(schema.get(), host.agreed(), horizons, reach);
     long largestCell = 0;
     var cells =
         new MergedCursor(
@@ -196,14 +202,14 @@ final class FileMaker {
 
   /** Filters that all keep the same cells, whenever they are used. */
   Supplier<CompactionFilter> filtersAsOfNow(CompactionScope reach) {
-    Schema schema = host.schema();
+    Schema families = schema.get();
     ClusterInstant agreed = host.agreed();
-    return () -> new CompactionFilter(schema, agreed, Horizons.NONE, reach);
+    return () -> new CompactionFilter(families, agreed, Horizons.NONE, reach);
   }
 
   /** As of now. */
   Garbage garbage() {
-    return new Garbage(host.schema(), host.agreed());
+    return new Garbage(schema.get(), host.agreed());
   }
 
   int blockBytes() {

@@ -10,9 +10,11 @@ import io.refloat.shard.edit.HorizonEdit;
 import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.expiry.Horizon;
 import io.refloat.shard.expiry.Horizons;
+import io.refloat.shard.expiry.WriterLags;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.WriterLag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +52,11 @@ final class HorizonKeeper {
   private record Logged(
       Horizons horizons, Map<Integer, Long> coveredBelow, CompletableFuture<Boolean> durable) {}
 
+  /** So that a writer that stays behind costs one more edit a second. */
+  private static final long LAG_SLACK_MICROS = 1_000_000;
+
   private final ShardHost host;
+  private final ShardSchema schema;
   private final KeyRange range;
   private final Lock lock;
   private final Edits edits;
@@ -65,15 +71,24 @@ final class HorizonKeeper {
   /**
    * @param lock the one under which the shard makes its edits
    */
-  HorizonKeeper(ShardHost host, OpenSpec opening, Horizons inherited, Lock lock, Edits edits) {
+  HorizonKeeper(
+      ShardHost host,
+      ShardSchema schema,
+      OpenSpec opening,
+      Horizons inherited,
+      Lock lock,
+      Edits edits) {
     this.host = host;
+    this.schema = schema;
+    schema.follow(inherited.lags());
     this.range = opening.range();
     this.lock = lock;
     this.edits = edits;
     logged = new Logged(inherited, Map.of(), completedFuture(true));
     steps = host.now().steps();
     owesFirstHorizon =
-        inherited.isEmpty() && !(opening.files().isEmpty() && opening.inheritances().isEmpty());
+        inherited.all().isEmpty()
+            && !(opening.files().isEmpty() && opening.inheritances().isEmpty());
   }
 
   Horizons horizons() {
@@ -84,7 +99,7 @@ final class HorizonKeeper {
   Expiry expiry() {
     // Taken before the time, or one that is logged in between would seem to be ahead of it.
     Horizons horizons = horizons();
-    var expiry = new Expiry(host.schema(), host.expiry(), horizons);
+    var expiry = new Expiry(schema.get(), host.expiry(), horizons);
     if (expiry.now().steps().count() == steps.count()) {
       return expiry;
     }
@@ -95,7 +110,7 @@ final class HorizonKeeper {
   /** For the rest of a row, as its first piece saw it. */
   Expiry expiryAsOf(Sequence firstPiece, long firstMicros) {
     return new Expiry(
-        host.schema(),
+        schema.get(),
         new ClusterInstant(firstMicros, host.now().steps()),
         horizons().only(it -> !firstPiece.isBefore(it.loggedAt())));
   }
@@ -155,6 +170,19 @@ final class HorizonKeeper {
     return true;
   }
 
+  /** Logs how far an edit's sender is behind, under the lock and before the edit itself. */
+  void noteSender(EditBuilder edit) {
+    for (WriterLag lag : edit.lagsOfSender(range)) {
+      WriterLags known = horizons().lags();
+      if (!known.cover(lag)) {
+        WriterLag wider =
+            known.all().stream().reduce(lag.withSlack(LAG_SLACK_MICROS), WriterLag::absorbing);
+        log(new Horizons(List.of(), new WriterLags(List.of(wider))), logged.coveredBelow());
+        schema.follow(horizons().lags());
+      }
+    }
+  }
+
   /** Lets a compaction drop what has certainly expired, whether or not a read has met it. */
   void raiseToAgreedTime() {
     raiseAndCommit(() -> raiseTo(host::agreed));
@@ -201,7 +229,7 @@ final class HorizonKeeper {
     if (edits.isStopped()) {
       return;
     }
-    List<FamilySpec> families = host.schema().families();
+    List<FamilySpec> families = schema.get().families();
     ClusterInstant time = clock.get();
     var covered = new HashMap<>(logged.coveredBelow());
     var raised = new ArrayList<Horizon>();
@@ -213,10 +241,13 @@ final class HorizonKeeper {
       }
     }
     if (!raised.isEmpty()) {
-      var added = new Horizons(raised);
-      CompletableFuture<Boolean> durable =
-          edits.log(new HorizonEdit(added)).thenApply(Outcome.Decided.class::isInstance);
-      logged = new Logged(horizons().plus(added), covered, durable);
+      log(new Horizons(raised), covered);
     }
+  }
+
+  private void log(Horizons added, Map<Integer, Long> covered) {
+    CompletableFuture<Boolean> durable =
+        edits.log(new HorizonEdit(added)).thenApply(Outcome.Decided.class::isInstance);
+    logged = new Logged(horizons().plus(added), covered, durable);
   }
 }

@@ -66,13 +66,14 @@ public final class Shard {
     this.epoch = opening.epoch();
     this.range = opening.range();
     WriteHistory history = context.newHistory();
-    var files = new FileMaker(context, host, range);
+    var schema = new ShardSchema(host);
+    var files = new FileMaker(context, host, schema, range);
     var salvage = new Salvage(context.storage(), host, files, cancelled);
     var salvaged = new ArrayList<SortedFile>();
     opening.givenUp().forEach(ref -> salvaged.addAll(salvage.ofSortedFile(ref)));
     ReadView sources = new ShardLoader(context, opening, history).load(salvage, salvaged);
     contents = new ReadPath(context, sources, inFlight::isAbandoned);
-    writes = new WritePath(host, opening, contents, inFlight, history);
+    writes = new WritePath(context, host, schema, opening, contents, inFlight, history);
     horizons = writes.horizons();
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new ShardMaintenance(host, contents, writes, files, opening);

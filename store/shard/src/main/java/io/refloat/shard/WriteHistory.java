@@ -94,7 +94,7 @@ final class WriteHistory {
 
   /** Forgets the horizons of rows that other shards have, and of dropped families. */
   void clipHorizons(KeyRange range, Schema schema) {
-    horizons = horizons.within(range).only(it -> schema.withId(it.family()) != null);
+    horizons = horizons.within(range).of(schema);
   }
 
   /** As {@link DedupTable#horizon}. */

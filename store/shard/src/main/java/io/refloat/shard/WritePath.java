@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.edit.EditBuilder;
@@ -50,6 +51,7 @@ final class WritePath {
   /** Some tens of microseconds. */
   private static final int SPINS = 2_000;
 
+  private final ShardContext context;
   private final ShardHost host;
   private final Epoch epoch;
   private final KeyRange range;
@@ -72,11 +74,14 @@ final class WritePath {
   private boolean stopped;
 
   WritePath(
+      ShardContext context,
       ShardHost host,
+      ShardSchema schema,
       OpenSpec opening,
       ReadPath contents,
       InFlightEdits inFlight,
       WriteHistory history) {
+    this.context = context;
     this.host = host;
     this.epoch = opening.epoch();
     this.range = opening.range();
@@ -87,7 +92,8 @@ final class WritePath {
     this.timestamps = new TimestampPicker(history);
     this.retryMemoryBytes = history.heapBytes();
     history.clipHorizons(range, host.schema());
-    this.horizons = new HorizonKeeper(host, opening, history.horizons(), lock, new HorizonEdits());
+    this.horizons =
+        new HorizonKeeper(host, schema, opening, history.horizons(), lock, new HorizonEdits());
   }
 
   HorizonKeeper horizons() {
@@ -248,6 +254,9 @@ final class WritePath {
     var builder =
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
     horizons.cover(expiry);
+    if (builder.hasLaggingSender() && context.version().test(ClusterVersion.V8)) {
+      horizons.noteSender(builder);
+    }
     byte[] bytes = builder.encode(nextSequence());
     boolean putsExpiredCells = horizons.notePuts(builder);
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());

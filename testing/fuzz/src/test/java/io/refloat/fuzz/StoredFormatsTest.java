@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               8, c7de1486",
+    "EDIT,               8, eeb46b63",
     "LOG_ENTRY,          8, 8f0377ed",
     "BLOCK,              8, ca66ba06",
     "COLUMN_BLOCK,       8, c99480a8",

@@ -9,6 +9,8 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.SenderBehindException;
+import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StagedCells {
   private final Schema schema;
   private final KeyRange shardRange;
-  private final Times times;
+  private final long lagOfSender;
   private final long pickedTimestamp;
   private final Consumer<StoredCell> sink;
   private final PackedCell last = new PackedCell();
@@ -38,7 +40,7 @@ final class StagedCells {
   record Times(long picked, long now, long ofSender) {}
 
   StagedCells(Schema schema, KeyRange shardRange, Times times, Consumer<StoredCell> sink) {
-    this.times = times;
+    this.lagOfSender = WriterLag.between(times.ofSender(), times.now());
     this.schema = schema;
     this.shardRange = shardRange;
     this.pickedTimestamp = schema.roundedDown(times.picked());
@@ -107,8 +109,9 @@ final class StagedCells {
     }
     checkArgument(
         schema.roundedDown(timestamp) == timestamp, "a timestamp is too fine for the table");
-    if (cell.timestamp() != PackedCell.NO_TIMESTAMP) {
-      family.requireAgreedAge(timestamp, times.ofSender(), times.now());
+    // With no limit on age too, since a loaded file keeps no lag for one that is given later.
+    if (lagOfSender > 0 && cell.timestamp() != PackedCell.NO_TIMESTAMP) {
+      throw new SenderBehindException(lagOfSender);
     }
     var in = new ByteReader(cell.array(), cell.rowStart(), cell.end());
     stored.readRow(in, cell.rowEnd() - cell.rowStart());

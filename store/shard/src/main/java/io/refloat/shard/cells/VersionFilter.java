@@ -2,6 +2,7 @@ package io.refloat.shard.cells;
 
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FormerLimits;
+import io.refloat.shard.model.WriterLag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,6 +108,21 @@ public final class VersionFilter {
   private boolean hasExpired(StoredCell put, int period) {
     return period < former.size()
         && !former.get(period).ending()
-        && put.timestamp() < former.get(period).oldestKeptMicros();
+        && put.timestamp() < former.get(period).oldestKeptMicros()
+        && !wasKeptForItsWriter(put, former.get(period));
+  }
+
+  /**
+   * No horizon covers what an ended limit hides, so a lag must reach no other rows or older puts.
+   */
+  private boolean wasKeptForItsWriter(StoredCell put, FormerLimits ended) {
+    for (WriterLag lag : family.lags()) {
+      if (put.limitsVersion() >= lag.limitsVersion()
+          && put.timestamp() >= lag.oldestKeptBy(ended)
+          && lag.rows().contains(put.array(), put.rowFrom(), put.rowTo())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -11,18 +11,22 @@ import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,9 @@ public final class EditBuilder {
 
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
+
+  /** The families with no limit on age that get timestamps from a sender who is behind. */
+  private Set<FamilySpec> stampedFromBehind = Set.of();
 
   /** For a change with no condition on cells, and no put in place. */
   public EditBuilder(
@@ -138,6 +145,31 @@ public final class EditBuilder {
       }
     }
     return lowest;
+  }
+
+  /** Whether it takes timestamps from a clock that is behind, where a limit may be given later. */
+  public boolean hasLaggingSender() {
+    return !stampedFromBehind.isEmpty();
+  }
+
+  /** One for each such family. */
+  public List<WriterLag> lagsOfSender(KeyRange rows) {
+    ClusterInstant now = expiry.now();
+    return stampedFromBehind.stream()
+        .map(
+            it ->
+                new WriterLag(
+                    it.id(),
+                    it.limitsVersion(),
+                    rows,
+                    now.micros(),
+                    lagOfSender(),
+                    now.steps().shiftMicros()))
+        .toList();
+  }
+
+  private long lagOfSender() {
+    return WriterLag.between(change.senderMicros(), expiry.now().micros());
   }
 
   public TombstoneCounts addTombstonesTo(TombstoneCounts others) {
@@ -291,9 +323,12 @@ public final class EditBuilder {
   /** A version whose timestamp came with the change. */
   private NewCell givenVersion(Column column, long timestamp, boolean isPicked, byte[] value) {
     NewCell version = version(column, timestamp, isPicked, value);
-    schema
-        .named(column.family())
-        .requireAgreedAge(timestamp, change.senderMicros(), expiry.now().micros());
+    FamilySpec family = schema.named(column.family());
+    family.requireAgreedAge(timestamp, change.senderMicros(), expiry.now().micros());
+    if (family.maxAgeMicros() <= 0 && lagOfSender() > 0) {
+      stampedFromBehind = stampedFromBehind.isEmpty() ? new LinkedHashSet<>() : stampedFromBehind;
+      stampedFromBehind.add(family);
+    }
     return version;
   }
 

@@ -1,7 +1,6 @@
 package io.refloat.shard.model;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.clock.ClockLimits;
 import java.util.List;
 
 /**
@@ -10,9 +9,21 @@ import java.util.List;
  * @param id not negative, and never used again within its table
  * @param maxAgeMicros 0 keeps cells for ever
  * @param former the limits that were raised, oldest first
+ * @param lags of the writers of one shard, for which its limits on age wait
  */
 public record FamilySpec(
-    int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
+    int id,
+    String name,
+    int maxVersions,
+    long maxAgeMicros,
+    List<FormerLimits> former,
+    List<WriterLag> lags) {
+  /** As the table has it. */
+  public FamilySpec(
+      int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
+    this(id, name, maxVersions, maxAgeMicros, former, List.of());
+  }
+
   /** A family whose limits have never been raised. */
   public FamilySpec(int id, String name, int maxVersions, long maxAgeMicros) {
     this(id, name, maxVersions, maxAgeMicros, List.of());
@@ -33,9 +44,26 @@ public record FamilySpec(
    */
   public long oldestKept(ClusterInstant now) {
     long present = maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
-    return former.isEmpty() || !former.getLast().ending()
-        ? present
-        : Math.max(present, former.getLast().oldestKeptMicros());
+    long byCluster =
+        former.isEmpty() || !former.getLast().ending()
+            ? present
+            : Math.max(present, former.getLast().oldestKeptMicros());
+    long oldest = byCluster;
+    for (int i = 0; i < lags.size(); i++) {
+      oldest = Math.min(oldest, lags.get(i).oldestKept(byCluster, now.steps().shiftMicros()));
+    }
+    return oldest;
+  }
+
+  /** Leaves out those that no limit has followed, so that a slow writer changes no read's plan. */
+  FamilySpec withLags(List<WriterLag> all) {
+    int lastRaised = former.isEmpty() ? -1 : former.getLast().version();
+    List<WriterLag> followed =
+        all.stream()
+            .filter(
+                it -> it.family() == id && (maxAgeMicros > 0 || it.limitsVersion() <= lastRaised))
+            .toList();
+    return new FamilySpec(id, name, maxVersions, maxAgeMicros, former, followed);
   }
 
   /**
@@ -43,11 +71,8 @@ public record FamilySpec(
    * past its limit by the sender's clock too may be taken while that clock is behind.
    */
   public void requireAgreedAge(long timestamp, long senderMicros, long nowMicros) {
-    long lag = nowMicros - senderMicros;
-    if (senderMicros != 0
-        && lag > ClockLimits.MOST_SKEW_MICROS
-        && maxAgeMicros > 0
-        && senderMicros - timestamp < maxAgeMicros) {
+    long lag = WriterLag.between(senderMicros, nowMicros);
+    if (lag > 0 && maxAgeMicros > 0 && senderMicros - timestamp < maxAgeMicros) {
       throw new SenderBehindException(lag);
     }
   }

@@ -47,6 +47,14 @@ public final class Schema {
     limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
   }
 
+  /** As it applies to a shard whose writers had these lags. */
+  public Schema withLags(List<WriterLag> lags) {
+    List<FamilySpec> families = byId.values().stream().map(it -> it.withLags(lags)).toList();
+    return families.equals(families())
+        ? this
+        : new Schema(table, tableName, familySet.lastId(), families, wholeMillis);
+  }
+
   /** Only for logs. */
   public String tableName() {
     return tableName;

@@ -7,10 +7,12 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.expiry.Horizon;
 import io.refloat.shard.expiry.Horizons;
+import io.refloat.shard.expiry.WriterLags;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +61,9 @@ public final class EditFuzz implements FuzzTarget {
     byte[] edit = EditFormat.encode(text, new Sequence(1, 1), receipt, cells);
     var horizon = new Horizon(1, new KeyRange(text, new byte[0]), new Sequence(1, 2), 8);
     byte[] second = new HorizonEdit(new Horizons(List.of(horizon))).encode(horizon.loggedAt());
-    return List.of(edit, bodyOf(edit), second, bodyOf(second));
+    var lags = new WriterLags(List.of(new WriterLag(1, 2, horizon.rows(), 90, 20, -3)));
+    byte[] third = new HorizonEdit(new Horizons(List.of(), lags)).encode(new Sequence(1, 3));
+    return List.of(edit, bodyOf(edit), second, bodyOf(second), third, bodyOf(third));
   }
 
   private static byte[] bodyOf(byte[] edit) {

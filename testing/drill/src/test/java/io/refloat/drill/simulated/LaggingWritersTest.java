@@ -1,0 +1,178 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.client.Admin;
+import io.refloat.client.BulkLoad;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A cell with a true timestamp lasts under a limit that comes later, though the cluster is ahead.
+ */
+class LaggingWritersTest {
+  private static final Duration LIMIT = ofMinutes(3);
+
+  @Test
+  void aFirstLimitGoesByTheWritersClockThoughTheOperatorsIsAheadToo() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          Admin operator = runAhead(cluster);
+          cluster.putAged("young", Duration.ZERO);
+          cluster.putAged("old", LIMIT);
+          cluster.machines.all.getFirst().restartServer();
+          cluster.sleep(ofSeconds(20));
+          operator.run(limit(LIMIT));
+          operator.run(OperationRequest.compactTable("t"));
+          cluster.machines.all.getFirst().restartServer();
+
+          assertThat(cluster.has("old")).isFalse();
+          cluster.sleep(ofSeconds(145));
+          assertThat(cluster.has("young")).isTrue();
+          cluster.sleep(ofSeconds(20));
+          assertThat(cluster.has("young")).isFalse();
+        });
+  }
+
+  @Test
+  void soDoesOneThatWaitedWhileTheTimeStepped() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          Admin operator = cluster.machines.client.admin();
+          operator.submit(OperationRequest.holdTable("t").withDeadline(ofSeconds(310)));
+          long alteration = operator.submit(limit(LIMIT).withDeadline(ofMinutes(10)));
+          runAhead(cluster);
+          cluster.putAged("r", Duration.ZERO);
+          operator.await(alteration);
+
+          assertThat(cluster.has("r")).isTrue();
+          cluster.sleep(LIMIT);
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void nothingExpiresLateOnceTheClocksAreMended() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          runAhead(cluster);
+          cluster.putAged("r", Duration.ZERO);
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofSeconds(170));
+          cluster.limitAge(LIMIT);
+
+          assertThat(cluster.has("r")).isTrue();
+          cluster.sleep(ofSeconds(15));
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void theCellOutlastsARaiseOfTheLimitACloneAndAnUndo() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          Admin operator = runAhead(cluster);
+          cluster.putAged("r", Duration.ZERO);
+          operator.run(limit(LIMIT));
+          operator.run(OperationRequest.createSnapshot("t", "s"));
+          operator.run(OperationRequest.cloneTable("s", "clone"));
+          operator.run(limit(LIMIT.multipliedBy(2)));
+          operator.run(OperationRequest.compactTable("t"));
+          operator.run(OperationRequest.dropTable("t"));
+          operator.run(OperationRequest.undropTable("t"));
+
+          assertThat(cluster.machines.client.table("clone").get("r")).isPresent();
+          assertThat(cluster.machines.client.table("t").get("r")).isPresent();
+        });
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheStepIsRestoredWhole() {
+    run(
+        ofMinutes(6),
+        cluster -> {
+          cluster.putAged("r", Duration.ZERO);
+          cluster.machines.client.admin().run(OperationRequest.createSnapshot("t", "s"));
+          cluster.machines.client.admin().run(OperationRequest.dropTable("t"));
+          runAhead(cluster).run(OperationRequest.restoreSnapshot("s"));
+
+          assertThat(cluster.machines.client.table("t").get("r")).isPresent();
+        });
+  }
+
+  @Test
+  void aMergeBringsBackNothingThatARaisedLimitHidInTheOtherShard() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          Admin operator = runAhead(cluster);
+          cluster.put("z");
+          cluster.sleep(ofSeconds(70));
+          operator.run(OperationRequest.splitShard("t", copyFromUtf8("m")));
+          cluster.putAged("a", Duration.ZERO);
+          operator.run(limit(ofMinutes(1)));
+          operator.run(limit(Duration.ZERO));
+          assertThat(cluster.has("z")).isFalse();
+          operator.run(OperationRequest.mergeShards("t", copyFromUtf8("a")));
+
+          assertThat(cluster.has("a")).isTrue();
+          assertThat(cluster.has("z")).isFalse();
+        });
+  }
+
+  @Test
+  void filesAreNeitherRestoredNorLoadedByAClientThatIsBehind(@TempDir Path backups) {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          Admin operator = cluster.machines.client.admin();
+          cluster.put("r");
+          operator.run(OperationRequest.createBackup("t", "b", backups.toString()));
+          runAhead(cluster);
+          var restore = OperationRequest.restoreBackup("b", backups.toString(), "restored");
+
+          assertThatThrownBy(() -> operator.run(restore)).hasMessageContaining("s behind");
+          try (BulkLoad load = cluster.machines.client.beginBulkLoad("t")) {
+            long now = cluster.simulation.driver().wallMicros();
+            load.put(copyFromUtf8("r"), "f", copyFromUtf8("q"), now, copyFromUtf8("v"));
+            assertThatThrownBy(load::commit).hasMessageContaining("s behind");
+          }
+          operator.trustingClusterTime().run(restore);
+          assertThat(cluster.machines.client.table("restored").get("r")).isPresent();
+        });
+  }
+
+  private static void run(Duration maxAge, RunningTimeTest.Script script) {
+    Simulation.run(1, it -> script.run(new Cluster(it, new Machines(it, 1), maxAge)));
+  }
+
+  /** Returns an operator whose clock is as far ahead as those of the cluster. */
+  private static Admin runAhead(Cluster cluster) throws InterruptedException {
+    SimulatedNode desk = cluster.simulation.node("desk");
+    desk.jumpClock(ofHours(2));
+    cluster.setClocks(ofHours(2));
+    cluster.sleep(ofMinutes(5));
+    return cluster.machines.clientOn(desk).admin();
+  }
+
+  private static OperationRequest limit(Duration age) {
+    return OperationRequest.alterTable("t", List.of(Family.named("f").withMaxAge(age)), List.of());
+  }
+}
