@@ -89,11 +89,33 @@ The price is lateness, as after any step. Cells live longer by the gain until th
 | Set the running time back | That is a cold start, four times a second |
 | Count a single gap too | Every suspension of a client would show expired cells for as long |
 
+## Clocks that are shown in passing
+
+[The next reader](../runs/promise-check-version-7.md#the-cures-and-what-is-left) saw that older clients never call `Compare`, though their writes carry clocks. Nor does a script's client live long enough to show a rate. `WritersClocks` now gives these to the same rule:
+
+| who | its clock |
+|---|---|
+| A writer of any release, the first included | A change's stamp, less its remaining timeout. That is the client's monotonic clock as it sends, however long the change has queued there |
+| Clients that live for one call | Their machine's wall clock, in each one's first write or comparison |
+| A gateway's callers | Their wall clock, which the gateway passes on with their writes |
+
+Nothing is brought back, so these bound the offset from one side only, and a delay looks like a gain. Four rules keep that from putting expiry off.
+A quarter of a second of delay is allowed for. A larger gap counts only if the gain goes on, within as long again as the silence before it, so that a writer of rare bursts is heard. What follows a gap bears out at most eight times itself. And a wall clock that is set back begins afresh.
+
+| option | why not |
+|---|---|
+| Only the wall clock of a write, as the reader proposed | The first release sends none, and it may be set from the faulty machine |
+| Take the arrival for exact | By reasoning, each slow message would count and each quick one lower the mark again, so jitter would add up |
+| Bound the other side by the last write that the client has finished | It lags by a whole pause between writes |
+
+The price falls only on a lone machine: a writer whose delay keeps growing, or that is suspended twice in quick succession, puts expiry off by as much.
+
 ## What is left
 
-1. **What the clock gains while nobody compares.** No process on another machine is connected, or it is a client of an earlier release, or the gain begins and ends within one comparison. The machine then sees what a sound one sees in a longer time, beside a client that was suspended. An idle client joins in within 3 s of the node's clock.
+1. **What the clock gains while no other machine shows it a rate.** Nobody is connected, or only readers from before version 7, whose reads and calls for maps carry no clock. For a clock that is shown in passing, it is the gain since the last showing, and a first gap until the next one.
+   In each case the machine sees what a sound one sees in a longer time, beside a client that was silent or suspended. An idle client of today joins in within 3 s of the node's clock.
    `LoneMachineTest.cellsLastThoughNoClientIsConnected` is expected to fail.
 2. **Timestamps are ahead** (18.2, 3.7 and 7.1 s in the three seeds). A fast machine with a sound client sees the same as a sound machine with a slow one, and here neither choice is harmless.
    Several clients that agree are no majority: nothing shows that they have separate hosts, and whoever may read could pass for many and set every timestamp back.
 
-**Tests.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` was this bug's expected failure, and passes unchanged. `LoneMachineTest` has rates up to 60, a slow link, no coordinator, a power cut, many clients, and a client that is suspended.
+**Tests.** `AnchoredClocksTest.aFastClockThatNoOtherAnswersExpiresNothingEarly` was this bug's expected failure, and passes unchanged. `LoneMachineTest` has rates up to 60, a slow link, no coordinator, a power cut, many clients, and a client that is suspended. It also has older writers, scripts and a gateway's caller.

@@ -3,6 +3,7 @@ package io.refloat.protocol;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.AnchoredClock;
+import io.refloat.environment.clock.ClockGain;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.clock.NodeReading;
 import java.time.Duration;
@@ -25,6 +26,10 @@ public record ClientClockService(AnchoredClock clock, Environment environment, T
     boolean isElsewhere =
         request.getMachine() == 0 || request.getMachine() != environment.machine();
     var reply = new CompletableFuture<NodeReading>();
+    if (isElsewhere && reading.isEmpty() && request.getWallMicros() != 0) {
+      var wall = new ClockGain.Source(ClockGain.Source.Kind.WALL_OF_MACHINE, request.getMachine());
+      clock.gain().compareInPassing(wall, request.getWallMicros(), true);
+    }
     if (isElsewhere) {
       long micros =
           clock.gain().compare(request.getClient(), request.getMonotonicMicros(), reading);

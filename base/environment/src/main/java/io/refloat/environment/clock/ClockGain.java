@@ -12,7 +12,8 @@ import java.util.OptionalLong;
  * io.refloat.environment.TimeSteps#afterGain a step}. Safe to use from any thread.
  *
  * <p>A client brings back each reading that it is given, with its own clock. That bounds the offset
- * between the two, so no delay can pass for a gain.
+ * between the two, so no delay can pass for a gain. Older or short-lived clients show their clocks
+ * only in passing. That bounds the offset from one side, so a delay that keeps growing does.
  */
 public final class ClockGain {
   /** Any of them may be the only sound one. This only bounds the memory. */
@@ -27,6 +28,26 @@ public final class ClockGain {
   /** Sound clocks differ by up to a millisecond a second: NTP slews each by half of that. */
   private static final long DRIFT_DIVISOR = 1_000;
 
+  /**
+   * Where a delay can pass for a gain, one that follows a gap bears out only so many times itself.
+   */
+  private static final int MOST_BORNE_OUT = 8;
+
+  /** A clock that requests show in passing, with no reading brought back. */
+  public record Source(Kind kind, long id) {
+    /** What the id names, and which of its clocks this is. */
+    public enum Kind {
+      CLIENT_AT_SENDING,
+      CLIENT_AT_ADMISSION,
+      WALL_OF_MACHINE,
+      WALL_BEHIND_GATEWAY;
+
+      boolean isWall() {
+        return this == WALL_OF_MACHINE || this == WALL_BEHIND_GATEWAY;
+      }
+    }
+  }
+
   private final LocalClock local;
   private final ClockLimits limits;
   private volatile long unrecorded;
@@ -34,6 +55,9 @@ public final class ClockGain {
   // Guarded by this.
   /** The one that was heard longest ago comes first. */
   private final Map<Long, Client> clients = new LinkedHashMap<>();
+
+  /** The same for the clocks that are shown in passing. */
+  private final Map<Source, Client> inPassing = new LinkedHashMap<>();
 
   private LocalClock.State looked;
 
@@ -67,17 +91,50 @@ public final class ClockGain {
    */
   public synchronized long compare(long id, long clientMicros, OptionalLong reading) {
     look();
-    Client known = clients.remove(id);
-    Client client = known == null ? new Client(clientMicros) : known;
-    for (Iterator<Client> oldest = clients.values().iterator(); oldest.hasNext(); oldest.remove()) {
-      if (elapsed - oldest.next().heardAt <= limits.settling() && clients.size() < MOST_CLIENTS) {
+    inPassing.remove(new Source(Source.Kind.CLIENT_AT_SENDING, id));
+    Client client = hear(clients, id, clientMicros, limits.settling());
+    client.compare(clientMicros, Math.min(reading.orElse(0), elapsed), false);
+    long periods = client.comparisonsLeft > 0 ? 1 : 1 + clients.size() / CLIENTS_PER_PERIOD;
+    return Math.min(periods * limits.period(), limits.skew());
+  }
+
+  /**
+   * Takes in the clock by which a request that has just arrived was sent.
+   *
+   * @param isAlone if not, this is only what later requests are compared with
+   * @return whether that clock is new here
+   */
+  public synchronized boolean compareInPassing(Source source, long micros, boolean isAlone) {
+    if (!source.kind().isWall() && clients.containsKey(source.id())) {
+      return false;
+    }
+    look();
+    Client known = inPassing.get(source);
+    if (known != null) {
+      boolean wasSetBack = source.kind().isWall() && micros < known.shown - limits.skew();
+      if (elapsed - known.heardAt < limits.period() || (micros <= known.shown && !wasSetBack)) {
+        return false;
+      }
+      if (wasSetBack || !isAlone) {
+        inPassing.remove(source);
+      }
+    }
+    // A clock that may be fast cannot say who has been silent for long.
+    Client client = hear(inPassing, source, micros, isAlone ? Long.MAX_VALUE : limits.settling());
+    client.compare(micros, elapsed - limits.period(), true);
+    return known == null;
+  }
+
+  private <K> Client hear(Map<K, Client> among, K id, long micros, long longestSilence) {
+    Client known = among.remove(id);
+    for (Iterator<Client> oldest = among.values().iterator(); oldest.hasNext(); oldest.remove()) {
+      if (elapsed - oldest.next().heardAt <= longestSilence && among.size() < MOST_CLIENTS) {
         break;
       }
     }
-    clients.put(id, client);
-    client.compare(clientMicros, Math.min(reading.orElse(0), elapsed));
-    long periods = client.comparisonsLeft > 0 ? 1 : 1 + clients.size() / CLIENTS_PER_PERIOD;
-    return Math.min(periods * limits.period(), limits.skew());
+    Client client = known == null ? new Client(micros) : known;
+    among.put(id, client);
+    return client;
   }
 
   /** Call it every period, and whenever the steps have changed. */
@@ -105,13 +162,17 @@ public final class ClockGain {
 
     int comparisonsLeft;
 
+    /** Until then, comparisons that show no further gain do not explain a gap away. */
+    long watchedUntil;
+
     Client(long micros) {
       shown = micros;
       allowedLead = elapsed - counted - micros;
     }
 
-    void compare(long micros, long reading) {
-      long drift = (elapsed - heardAt) / DRIFT_DIVISOR;
+    void compare(long micros, long reading, boolean isInPassing) {
+      long silence = elapsed - heardAt;
+      long drift = silence / DRIFT_DIVISOR;
       heardAt = elapsed;
       // So a false clock can at worst stop cells from ageing.
       shown = Math.max(shown, micros);
@@ -121,6 +182,9 @@ public final class ClockGain {
       long gain = Math.max(lead.least() - counted - allowedLead, 0);
       boolean goesOn = comparisonsLeft > 0 && lead.least() > leadAfterGap;
       boolean isGap = !goesOn && gain > limits.agreement();
+      if (goesOn && isInPassing) {
+        gain = Math.min(gain, MOST_BORNE_OUT * (lead.least() - leadAfterGap));
+      }
       if (!isGap) {
         counted += gain;
         unrecorded = unrecorded() + gain;
@@ -128,7 +192,12 @@ public final class ClockGain {
       if (goesOn || (isGap && comparisonsLeft == 0)) {
         leadAfterGap = lead.most();
         comparisonsLeft = COMPARISONS_AFTER_A_GAP;
-      } else if (comparisonsLeft > 0 && --comparisonsLeft == 0 && isGap) {
+        // A steady gain that built up in a silence may need as long to show again.
+        watchedUntil = isInPassing ? Math.max(watchedUntil, elapsed + silence) : 0;
+      } else if (comparisonsLeft > 0
+          && elapsed >= watchedUntil
+          && --comparisonsLeft == 0
+          && isGap) {
         allowedLead = lead.most() - counted;
       }
     }

@@ -64,6 +64,7 @@ final class ClockComparisons {
             .setClient(clientId)
             .setMachine(environment.machine())
             .setLast(last)
+            .setWallMicros(environment.wallMicros())
             .setMonotonicMicros(ProcessClocks.monotonicMicros(environment))
             .build();
     Network.withoutThrowing(() -> call.apply(request))

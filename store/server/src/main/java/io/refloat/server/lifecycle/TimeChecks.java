@@ -123,6 +123,7 @@ public final class TimeChecks {
     if (request.getMachine() != machine) {
       clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
     }
+    new WritersClocks(clock.anchored(), machine).compare(request);
     if (!limitsAge && !leavesATimestampToTheServer(request)) {
       return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
     }

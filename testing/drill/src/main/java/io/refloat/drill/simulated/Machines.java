@@ -103,8 +103,12 @@ final class Machines {
   }
 
   RefloatClient clientOn(SimulatedNode node) {
+    return clientOn(node, node.network());
+  }
+
+  RefloatClient clientOn(SimulatedNode node, Network network) {
     var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
-    return RefloatClient.connect(coordinators, options, node.network(), node);
+    return RefloatClient.connect(coordinators, options, network, node);
   }
 
   /** It still reaches storage, and clients reach it. */

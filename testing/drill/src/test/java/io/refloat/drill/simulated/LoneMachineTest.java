@@ -4,16 +4,23 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.MethodDescriptor;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.drill.simulated.Machines.Storage;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
 import io.refloat.drill.simulated.RunningTimeTest.Script;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.clock.CompareRequest;
+import io.refloat.protocol.data.WriteRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +131,86 @@ class LoneMachineTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 100, 1", "10, 100, 1", "2, 3000, 1", "2, 3000, 12"})
+  void cellsAgeAtTheRateOfAnOlderClientThatWrites(int rate, int pauseMillis, int burst) {
+    run(
+        cluster -> {
+          Table table = onlyAnOlderClient(cluster, cluster.simulation.node("older"));
+          runAt(cluster, rate);
+          keepWriting(cluster, table, AGE.minusSeconds(7), ofMillis(pauseMillis), burst);
+          assertThat(table.get("r")).as("before its limit").isPresent();
+          keepWriting(cluster, table, ofSeconds(9), ofMillis(pauseMillis), burst);
+
+          assertThat(table.get("r")).as("after it").isEmpty();
+        });
+  }
+
+  @Test
+  void anOlderClientThatIsSuspendedOrDelayedPutsOffNoExpiry() {
+    run(
+        cluster -> {
+          SimulatedNode client = cluster.simulation.node("older");
+          Table table = onlyAnOlderClient(cluster, client);
+          keepWriting(cluster, table, ofSeconds(2), ofMillis(100), 1);
+          client.suspend();
+          cluster.sleep(ofSeconds(10));
+          client.resume();
+          for (int i = 0; i < 10; i++) {
+            cluster.simulation.links().delay("older", ofMillis(i % 2 * 200L));
+            keepWriting(cluster, table, ofSeconds(2), ofMillis(100), 1);
+          }
+
+          assertThat(table.get("r")).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cellsAgeAtTheRateOfAMachineWhoseClientsMakeOneCallEach(boolean areOlderWriters) {
+    run(
+        cluster -> {
+          cluster.machines.client.close();
+          runAt(cluster, 2);
+          for (int i = 0; i < AGE.toSeconds() - 5; i++) {
+            SimulatedNode node = cluster.simulation.node("scripts");
+            try (var client =
+                areOlderWriters ? olderClient(cluster, node) : cluster.machines.clientOn(node)) {
+              if (areOlderWriters) {
+                client.table("t").write(RowChange.of("other").put("f", "q", "v"));
+              }
+              assertThat(client.table("t").get("r")).as("after %d s", i).isPresent();
+            }
+            cluster.sleep(ofSeconds(1));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void cellsAgeAtTheRateOfAGatewaysCallerThoughItsWallClockIsSetBack(int rate) {
+    run(
+        cluster -> {
+          cluster.machines.client.close();
+          SimulatedNode gateway = cluster.simulation.node(only(cluster).toString());
+          SimulatedNode caller = cluster.simulation.node("caller");
+          Table table = cluster.machines.clientOn(gateway).table("t");
+          runAt(cluster, rate);
+          gateway.runAt(rate);
+          for (int i = 0; i < AGE.toSeconds() + 2; i++) {
+            caller.jumpClock(i == 5 ? Duration.ofHours(-1) : ofMillis(1));
+            var ahead = Duration.ofNanos(1_000 * (caller.wallMicros() - gateway.wallMicros()));
+            table.write(RowChange.of("other").stampedByClockAhead(ahead).put("f", "q", "v"));
+            if (i < AGE.toSeconds() - 5) {
+              assertThat(table.get("r")).as("after %d s", i).isPresent();
+            }
+            cluster.sleep(ofSeconds(1));
+          }
+
+          assertThat(table.get("r")).as("after its limit").isEmpty();
+        });
+  }
+
   /** The sound machine of two is cut off, or without power, as the fast one makes a cold start. */
   @ParameterizedTest
   @ValueSource(longs = {9306, 9309})
@@ -148,6 +235,41 @@ class LoneMachineTest {
           var table = cluster.machines.clientOn(cluster.simulation.node("client")).table("t");
           assertThat(table.get("r")).as("for a new client").isPresent();
         });
+  }
+
+  private static Table onlyAnOlderClient(Cluster cluster, SimulatedNode node) {
+    cluster.machines.client.close();
+    return olderClient(cluster, node).table("t");
+  }
+
+  /** As one of the first release, it compares no clocks and shows none but by its stamps. */
+  private static RefloatClient olderClient(Cluster cluster, SimulatedNode node) {
+    var network =
+        new ForwardingNetwork(node.network()) {
+          @Override
+          @SuppressWarnings("unchecked")
+          public <Q, R> CompletableFuture<R> call(
+              Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+            if (request instanceof WriteRequest write) {
+              var bare = write.toBuilder().clearMachine().clearWallMicros().clearTimeSeenMicros();
+              return network.call(to, method, (Q) bare.clearSinceSeenMicros().build(), timeout);
+            }
+            return request instanceof CompareRequest
+                ? new CompletableFuture<>()
+                : network.call(to, method, request, timeout);
+          }
+        };
+    return cluster.machines.clientOn(node, network);
+  }
+
+  private static void keepWriting(
+      Cluster cluster, Table table, Duration length, Duration pause, int burst)
+      throws InterruptedException {
+    long end = cluster.simulation.driver().nanos() + length.toNanos();
+    for (int i = 0; cluster.simulation.driver().nanos() < end; i++) {
+      cluster.sleep(i > 0 && i % burst == 0 ? pause : ofMillis(100));
+      table.write(RowChange.of("other").put("f", "q", "v"));
+    }
   }
 
   private static Machine only(Cluster cluster) {
