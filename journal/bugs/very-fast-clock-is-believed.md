@@ -101,6 +101,7 @@ The price is lateness, as after any step. Cells live longer by the gain until th
 
 Nothing is brought back, so these bound the offset from one side only, and a delay looks like a gain. Four rules keep that from putting expiry off.
 A quarter of a second of delay is allowed for. A larger gap counts only if the gain goes on, within as long again as the silence before it, so that a writer of rare bursts is heard. What follows a gap bears out at most eight times itself. And a wall clock that is set back begins afresh.
+A reader then found that a lead which falls and rises was counted each time, as with three callers of one gateway whose clocks differ. So up to 4 s of what a clock has had counted is not counted again.
 
 | option | why not |
 |---|---|

@@ -121,6 +121,7 @@ public final class ClockGain {
     }
     // A clock that may be fast cannot say who has been silent for long.
     Client client = hear(inPassing, source, micros, isAlone ? Long.MAX_VALUE : limits.settling());
+    client.mayHaveBeenDelay = known == null ? 0 : known.mayHaveBeenDelay;
     client.compare(micros, elapsed - limits.period(), true);
     return known == null;
   }
@@ -165,6 +166,12 @@ public final class ClockGain {
     /** Until then, comparisons that show no further gain do not explain a gap away. */
     long watchedUntil;
 
+    /**
+     * What it has had counted in passing, up to a few seconds. A lead that falls by so much was a
+     * delay, or another caller's clock, and must not count again when it returns.
+     */
+    long mayHaveBeenDelay;
+
     Client(long micros) {
       shown = micros;
       allowedLead = elapsed - counted - micros;
@@ -177,7 +184,7 @@ public final class ClockGain {
       // So a false clock can at worst stop cells from ageing.
       shown = Math.max(shown, micros);
       var lead = new Bounds(reading, elapsed).plus(-shown);
-      allowedLead = Math.min(allowedLead + drift, lead.most() - counted);
+      allowedLead = Math.min(allowedLead + drift, lead.most() - counted + mayHaveBeenDelay);
       leadAfterGap += drift;
       long gain = Math.max(lead.least() - counted - allowedLead, 0);
       boolean goesOn = comparisonsLeft > 0 && lead.least() > leadAfterGap;
@@ -187,6 +194,7 @@ public final class ClockGain {
       }
       if (!isGap) {
         counted += gain;
+        mayHaveBeenDelay = isInPassing ? Math.min(mayHaveBeenDelay + gain, 2 * limits.skew()) : 0;
         unrecorded = unrecorded() + gain;
       }
       if (goesOn || (isGap && comparisonsLeft == 0)) {

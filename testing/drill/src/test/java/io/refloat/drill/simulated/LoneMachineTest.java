@@ -211,6 +211,21 @@ class LoneMachineTest {
         });
   }
 
+  @Test
+  void aGatewaysCallersWhoseClocksDifferPutOffNoExpiry() {
+    run(
+        cluster -> {
+          Table table = cluster.machines.client.table("t");
+          for (int i = 0; i < AGE.toSeconds() + 2; i++) {
+            var change = RowChange.of("other").stampedByClockAhead(ofMillis(1 - i % 3 * 500L));
+            table.write(change.put("f", "q", "v"));
+            cluster.sleep(ofSeconds(1));
+          }
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
   /** The sound machine of two is cut off, or without power, as the fast one makes a cold start. */
   @ParameterizedTest
   @ValueSource(longs = {9306, 9309})
