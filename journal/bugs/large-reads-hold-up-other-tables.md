@@ -25,3 +25,11 @@ In it, 150 readers on a slow link ask for a value of 3 MB.
 
 An independent reviewer read the new order of waiters for deadlock and starvation, and found neither: work that holds memory still goes first, and the oldest of it may still overdraw.
 `BusyWideRowTest` has three parties wait for a small budget on real threads. The simulation passed 150 fresh seeds with these fixes.
+
+## A test that passed by its seed
+
+`SchedulingTest`'s case passed at only 3 of 12 seeds, and we took that for unfairness. It was not. At every seed the quiet read was answered after 1,200 or 1,201 ms, whether the backlog was 1, 40 or 400 reads: two slow confirmations, and no wait for memory.
+
+The test made each read hold its memory by slowing its confirmation. But since reads [ask ahead](../decisions/confirming-reads.md), the whole backlog shares one round with the quiet read, and then drains in no virtual time. So it counted the order in which the simulated network delivered 40 replies of one instant.
+
+It now slows each read's fetch of its own value, with the same limit of under six reads. Four go first at each of 24 seeds. With the tables' turns taken out of `MemoryBudget` 19 do, and it fails.

@@ -46,7 +46,7 @@ Processor time is for one request, over all roles.
 Some changes were not timed alone. `RecentAgreements` spares most comparisons of clocks, and its gain is in the profile above. Blocks of files travel in frames, and a small part of a reply needs no thread.
 
 The runs that polled at 200 µs or more also sent a round's replies before the next round's questions. That was never timed alone, and it is not kept. With it two tests failed at their fixed seeds, and neither fault is its own:
-`BystandersTest`'s blackout is about 400 ms and not 230 at two seeds of eight without any of this, and a quiet table's large read in `SchedulingTest` passes a backlog only if it happens to share that backlog's confirmation. Both are open.
+`BystandersTest`'s blackout is about 400 ms and not 230 at two seeds of eight without any of this, and a quiet table's large read in `SchedulingTest` passes a backlog only if it happens to share that backlog's confirmation. [That second test was wrong](../bugs/large-reads-hold-up-other-tables.md#a-test-that-passed-by-its-seed).
 
 ## What lost
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -266,22 +267,24 @@ class SchedulingTest {
   @Test
   void aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads() {
     Testbed.run(
-        1,
+        3,
         bed -> {
           TestServer server =
               bed.server("a", settings -> settings.withHeap(64 << 20).withLease(Duration.ZERO));
           ShardRecord busy = bed.newShardOn(server);
           ShardRecord quiet = coldShardOfAnotherTable(bed, server);
-          server.put(busy, "r", "v".repeat(2 << 20));
+          List<String> rows = IntStream.range(0, 40).mapToObj(i -> "r" + i).toList();
+          for (String row : rows) {
+            server.put(busy, row, "v".repeat(2 << 20));
+            bed.move(busy, server, server);
+          }
           server.put(quiet, "r", "v".repeat(2 << 20));
-          // Each answer keeps its memory while it waits for its confirmation.
-          var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
-          server.storage().inject((call, _) -> call == Call.APPEND ? slowly : Fate.PROMPT);
-          var backlog = Stream.generate(() -> server.readLater(busy, "r")).limit(40).toList();
-          bed.sleep(ofMillis(100));
+          // Each read keeps its memory while it fetches its value.
+          slowFetchesOf(server, ofMillis(20));
+          var backlog = rows.stream().map(row -> server.readLater(busy, row)).toList();
+          CompletableFuture.anyOf(backlog.toArray(CompletableFuture[]::new)).join();
 
           assertThat(server.read(quiet, "r").hasRow()).isTrue();
-
           assertThat(backlog.stream().filter(it -> it.isDone()).count()).isLessThan(6);
         });
   }
