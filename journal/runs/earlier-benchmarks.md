@@ -323,7 +323,7 @@ Seed 3 is from before locators were recorded and copies placed in copysets. [The
 ## On HDFS
 
 `./refloat drill rack-loss --shape small --storage hdfs` loses three of twelve servers with 256 MB of log each, and their three DataNodes, under 10,000 writes a
-second. Hadoop 3.5.0 had [the settings that we advise](../../docs/deploying.md#on-hdfs), except that DataNodes were stale after 3 s and not 2; these runs led to that change (see below). These runs took turns with runs on the file service, on an idle machine of 32 cores, at `60482ce`.
+second. Hadoop 3.5.0 had [the settings that we advise](../../docs/hdfs.md), except that DataNodes were stale after 3 s and not 2; these runs led to that change (see below). These runs took turns with runs on the file service, on an idle machine of 32 cores, at `60482ce`.
 Each checked 13.4 million acknowledged writes, found nothing wrong, and evicted no healthy server. Times are in seconds.
 
 | storage | fault | seed | **from detection** | from the fault | of which the fence | bystanders' longest wait |

@@ -300,7 +300,7 @@ class SecureClusterTest {
     }
 
     for (String file :
-        List.of("deploy/alerts.yml", "deploy/grafana-dashboard.json", "docs/operations.md")) {
+        List.of("deploy/alerts.yml", "deploy/grafana-dashboard.json", "docs/alerts.md", "docs/monitoring.md", "docs/operations.md")) {
       List<String> named = metricsIn(Files.readString(Path.of("../..", file), UTF_8)).toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }
@@ -315,7 +315,7 @@ class SecureClusterTest {
             .map(alert -> "### " + alert.group(1) + "\n")
             .toList();
 
-    assertThat(Files.readString(Path.of("../../docs/operations.md"))).contains(alerts);
+    assertThat(Files.readString(Path.of("../../docs/alerts.md"))).contains(alerts);
   }
 
   /** One election may raise the term by a thousand. */
