@@ -62,7 +62,7 @@ That lasts while the NameNode has a note from before: six hours by default, or l
 ## The attempt that failed
 
 The only rule without any clock is **never to count one copy alone**. We made that change, and the test of what is left passed.
-But `oneCopyIsEnoughIfItsDataNodeHasNotRestarted` then failed with "too few sound copies", and that test is of [a promise](../../docs/promises.md).
+But `oneCopyIsEnoughIfItsDataNodeHasNotRestarted` then failed with "too few sound copies", and that test is of [a promise](../promises.md).
 Shards would stay offline until an operator came, after one DataNode of a segment with two copies died, or after the loss of one rack where Hadoop's default puts two of three copies.
 One common fault would so break a promise, to guard against five rare ones together. We undid it.
 

@@ -9,7 +9,7 @@ Found by: a developer, by comparing the list of promises with its earlier text; 
 If most servers fall silent while the coordinator still hears one, as when their host is paused, they are all declared dead: after 6 s at the earliest, and after 11 s in the test below. So are most servers that each take over 31 s to close a shard.
 Their shards are recovered on the rest, and they join again when they wake. Nothing is lost, and there is nothing to do.
 
-It breaks the promise that nobody is evicted for what ails most servers. For a while [the list](../../docs/promises.md) made an exception for this. A weaker promise is no fix, so the promise is back as it was.
+It breaks the promise that nobody is evicted for what ails most servers. For a while [the list](../promises.md) made an exception for this. A weaker promise is no fix, so the promise is back as it was.
 
 ## The cause
 

@@ -13,7 +13,7 @@ service of our own. It names three failures that show only at scale: the rack; a
 wakes after its log's split has begun; and one stuck procedure holding a table's lock with 10,000 queued. It promises
 that an acknowledged write survives and is applied exactly once, that a shard has one writer, that reads are current,
 that no shard is offline 60 s after a failure is detected, and that every operation ends whole or undone.
-[docs/promises.md](../../docs/promises.md) lists them exactly.
+[promises.md](../promises.md) lists them exactly.
 
 ## What we chose to be good at
 

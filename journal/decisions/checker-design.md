@@ -1,7 +1,7 @@
 # The history checker: make the workload easy, so that the check can be exact
 
 The checker and its workloads were written from the brief, the documents and the client's public API, without
-reading the code that they judge. [docs/promises.md](../../docs/promises.md) lists what they check.
+reading the code that they judge. [promises.md](../promises.md) lists what they check.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The promises, checked again after the work on balancing and repair
 
-A reviewer who wrote none of the product read the documents afresh, brought [the list of promises](../../docs/promises.md) up to date, and repeated
+A reviewer who wrote none of the product read the documents afresh, brought [the list of promises](../promises.md) up to date, and repeated
 [the check that had failed](promise-check-overload.md). There was one rehearsal, one check, and a repeat of some runs after the last fixes.
 
 **The check failed, and so did its repeat.** The check, at `4f99bc03`, failed in five places, all about time. Chaos on two cores passed all of its five runs there, but in the repeat it failed two of five,

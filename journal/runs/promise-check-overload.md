@@ -1,6 +1,6 @@
 # The promises, checked again after the work on overload
 
-A reviewer who wrote none of the product read the documents afresh, brought [the list of promises](../../docs/promises.md) up to date, and repeated
+A reviewer who wrote none of the product read the documents afresh, brought [the list of promises](../promises.md) up to date, and repeated
 [the check that had failed](promise-check-scale.md#the-check). There was time for two rehearsals and one check, and for reading the changes to chaos and its checker, but hardly any to the product.
 
 **The check failed, at `9515bbb`, on the limit of 60 s.** Chaos on two cores failed one run of five, and the other four came within 8 s of the limit. That is not cured.

@@ -1,7 +1,7 @@
 # The promises, checked again after the work on scale
 
 A reviewer who wrote none of the product read what had changed since [the last check](promise-check-fast-recovery.md#the-closing-check),
-at `4bc3a9f`, added what is now promised to [the list](../../docs/promises.md), and repeated the check. The reading was one quick pass over the
+at `4bc3a9f`, added what is now promised to [the list](../promises.md), and repeated the check. The reading was one quick pass over the
 changes, not over the whole tree.
 
 **The check failed twice, on the limit of 60 s, and the second failure is not cured.** No run showed a lost write or a wrong answer.
@@ -27,7 +27,7 @@ So were the late changes: commands sent off the core, the detector's tick, and w
 
 - **A new way past 60 s, from reading.** `Patience` leaves an open with its server for as long as that reports any progress and over a third of the servers have
   opens. That saves a recovery that is slow everywhere. But if one of two remaining racks has a very slow link, its heirs now keep shards that they would have lost
-  after 30 s. Splitters that all creep are likewise waited for without a limit. It is listed among [the limits](../../docs/promises.md#the-fault-model), and was not tried.
+  after 30 s. Splitters that all creep are likewise waited for without a limit. It is listed among [the limits](../../docs/fault-model.md), and was not tried.
 - **No random fault met the beat, or a map in pages.** Chaos and the simulation have one busy client and a small map.
 
 ## Fault tests that were changed

@@ -1,7 +1,7 @@
 # An independent review of the store
 
 The reviewer wrote none of `procedure`, `coordinator`, `server`, `shard` or `client`, and read them against
-[the promises](../../docs/promises.md). The method was reading; nothing here was measured on real processes. No way was
+[the promises](../promises.md). The method was reading; nothing here was measured on real processes. No way was
 found to lose or double an acknowledged write. Each finding below has a test that failed before its fix.
 
 ## Three changes to fault tests

@@ -1,6 +1,6 @@
 package io.refloat.drill.history;
 
-/** The promises of docs/promises.md that a history can show to be broken. */
+/** The promises of journal/promises.md that a history can show to be broken. */
 public enum Promise {
   /** An acknowledged write is kept, reads return the latest, and a refused write leaves nothing. */
   LATEST_WRITE,

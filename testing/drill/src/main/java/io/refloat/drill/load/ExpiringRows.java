@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  * early, showed late or showed again.
  */
 final class ExpiringRows {
-  /** By which docs/promises.md lets an expiry be early or late. */
+  /** By which journal/promises.md lets an expiry be early or late. */
   private static final long SLACK = Duration.ofSeconds(5).toNanos();
 
   private static final Duration LONGEST_LIFE = Duration.ofSeconds(10);

@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Recorded load on a table of its own, and the check of that record against docs/promises.md.
+ * Recorded load on a table of its own, and the check of that record against journal/promises.md.
  *
  * {@snippet :
  * try (Load load = Load.create(environment, client, LoadPlan.of(seed, 1_200, 10_000))) {

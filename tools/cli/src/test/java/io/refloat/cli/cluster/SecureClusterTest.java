@@ -300,7 +300,12 @@ class SecureClusterTest {
     }
 
     for (String file :
-        List.of("deploy/alerts.yml", "deploy/grafana-dashboard.json", "docs/alerts.md", "docs/monitoring.md", "docs/operations.md")) {
+        List.of(
+            "deploy/alerts.yml",
+            "deploy/grafana-dashboard.json",
+            "docs/alerts.md",
+            "docs/monitoring.md",
+            "docs/operations.md")) {
       List<String> named = metricsIn(Files.readString(Path.of("../..", file), UTF_8)).toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }

@@ -1,47 +1,47 @@
 # What Refloat promises, and how a record would show it broken
 
-This list was drawn up independently of the code, from the user's brief (**B**), [the design](design.md) (**D**),
-the README, [deploying.md](deploying.md), [operations.md](operations.md), [bigtable.md](bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
-The [latest check](../journal/runs/promise-check-last-round.md) is against [the list as it stood at `0c425d1a`](../journal/runs/promises-at-0c425d1a.md).
-Where a promise is still broken, the [known issues](known-issues.md) say so.
+This list was drawn up independently of the code, from the user's brief (**B**), [the design](../docs/design.md) (**D**),
+the README, [deploying.md](../docs/deploying.md), [operations.md](../docs/operations.md), [bigtable.md](../docs/bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
+The [latest check](runs/promise-check-last-round.md) is against [the list as it stood at `0c425d1a`](runs/promises-at-0c425d1a.md).
+Where a promise is still broken, the [known issues](../docs/known-issues.md) say so.
 
 ## The fault model
 
 Every promise holds through any number of crashes, pauses, partitions and power cuts of any nodes, through messages
-that are lost, late, reordered or [doubled](../journal/runs/independent-hunt-answers.md#four-more-found-by-reading-and-closed-later), through slow or full disks, and through wall clocks that jump. Among one file's copies, one disk
-between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](#past-the-fault-model), Refloat must stop with a clear error where the loss can be
+that are lost, late, reordered or [doubled](runs/independent-hunt-answers.md#four-more-found-by-reading-and-closed-later), through slow or full disks, and through wall clocks that jump. Among one file's copies, one disk
+between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](../docs/fault-model.md#what-no-system-could-do), Refloat must stop with a clear error where the loss can be
 seen. As shipped, no read is stale even if a server's clocks stand still. A read lease (`--lease-ms`) gives that up: it assumes that monotonic clocks run at nearly the same rate.
-A cell that any answer has left out as expired [never comes back](../journal/decisions/horizons.md), whatever any clock does.
-No wall clock can make a cell that a server stamped expire early: its age is the [time for which the cluster has run](../journal/decisions/cluster-time.md).
-Nor can one machine's monotonic clock that [stands still, leaps or runs fast](../journal/decisions/anchored-clocks.md). That promise takes a second machine with a server, a coordinator or a file node.
-These open bugs remain: [a fast clock is believed if it is the only one](../journal/bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](../journal/bugs/woken-machine-stamps-in-the-past.md).
-For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](../journal/bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are refused after 7 s](../journal/bugs/expired-cells-shown-while-time-is-unrecorded.md).
-Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](../journal/bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. That is an open bug.
-On HDFS no write is lost if the NameNode [lets no lease expire](hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
+A cell that any answer has left out as expired [never comes back](decisions/horizons.md), whatever any clock does.
+No wall clock can make a cell that a server stamped expire early: its age is the [time for which the cluster has run](decisions/cluster-time.md).
+Nor can one machine's monotonic clock that [stands still, leaps or runs fast](decisions/anchored-clocks.md). That promise takes a second machine with a server, a coordinator or a file node.
+These open bugs remain: [a fast clock is believed if it is the only one](bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](bugs/woken-machine-stamps-in-the-past.md).
+For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are refused after 7 s](bugs/expired-cells-shown-while-time-is-unrecorded.md).
+Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. That is an open bug.
+On HDFS no write is lost if the NameNode [lets no lease expire](../docs/hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
 
-A client whose address has the cluster's id, as printed addresses do, uses no other cluster (`StrangersTest`). With plain addresses it [cannot tell](../journal/bugs/coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell) its own from another that alone answers at them, and nor can a machine at its first start.
+A client whose address has the cluster's id, as printed addresses do, uses no other cluster (`StrangersTest`). With plain addresses it [cannot tell](bugs/coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell) its own from another that alone answers at them, and nor can a machine at its first start.
 
 Promises about *time* also need these to reach each other, which the brief's 60 s does not say:
 - a coordinator and a server;
 - a majority of the catalog. A member that was restarted counts only once it has heard more than half of the *others*,
   so the usual five members bear one that is lost and one that restarts, and three do not. `status` says whom a member waits for. A full disk is no restart;
-- two file nodes, [in two racks](../journal/decisions/storage-two-racks.md) if the cluster has three or more, and a good copy of every file. An open log needs one copy whose node has not restarted, or else two of those that it was being written to (so [one on two copies needs both](../journal/bugs/log-on-two-copies-needs-both.md), an open bug).
+- two file nodes, [in two racks](decisions/storage-two-racks.md) if the cluster has three or more, and a good copy of every file. An open log needs one copy whose node has not restarted, or else two of those that it was being written to (so [one on two copies needs both](bugs/log-on-two-copies-needs-both.md), an open bug).
 
-A shard whose last three heirs all crashed while they were opening it is [quarantined](../journal/decisions/recovery-quarantine.md), so that it cannot take other shards with it.
+A shard whose last three heirs all crashed while they were opening it is [quarantined](decisions/recovery-quarantine.md), so that it cannot take other shards with it.
 It is tried on a server of its own if there is one, and otherwise beside other shards, within 20 s of the last crash. Only after five such crashes in a row (eight, if other shards went through them too), if the last victim
-stays down and one server is left, does it wait for a second. That is [a known bug](../journal/bugs/deadly-shard-uses-up-servers.md).
+stays down and one server is left, does it wait for a second. That is [a known bug](bugs/deadly-shard-uses-up-servers.md).
 An eviction of a server that has not crashed counts for nothing. A shard whose servers crash *after* it has opened is kept apart too, but waits at most 10 s for that.
 
 A partition may be partial or one-way, and may last. Two that cannot reach each other count as reaching each other if
-[a third node relays](../journal/decisions/relay.md) between them. These further limits on time remain, none of which the brief
+[a third node relays](decisions/relay.md) between them. These further limits on time remain, none of which the brief
 allows for. **No drill excuses an outage for any of them.**
 - A cluster that is given more work than it can do, for over a minute, cannot answer every request in time. It refuses the excess at once, with a hint.
 - **Chaos fails on this today.** With all sixteen nodes and the load on two cores, a cluster that has lost all power mostly needs 35 to 55 s to start and work off its backlog, and
-  [sometimes over 60 s](../journal/bugs/chaos-on-two-cores-has-no-slack.md), which is an open bug. With `--eager-balancer` it [failed too](../journal/decisions/starved-restart.md#the-long-runs), in long runs before `0c425d1a` that have not been repeated.
+  [sometimes over 60 s](bugs/chaos-on-two-cores-has-no-slack.md), which is an open bug. With `--eager-balancer` it [failed too](decisions/starved-restart.md#the-long-runs), in long runs before `0c425d1a` that have not been repeated.
 - When every server and the active coordinator have started afresh, no shard opens for 3 s. If most machines do not agree on the time, none opens for 10 s.
-- Servers that are left take [no more shards than their heaps hold](../journal/bugs/survivors-cannot-hold-every-shard.md), which is 16,384 on the least heap. The rest wait for another server.
-- If *every* heir creeps, each keeps its orphans for as long as it makes progress. No cure is possible: [there is nobody quicker](../journal/bugs/creeping-heirs-kept-their-shards.md) to give them to.
-- These open bugs also **break** the 60 s: a catalog that is starved of processors ([K25](../journal/bugs/starved-catalog-commits-nothing.md)) or of disk ([K23](../journal/bugs/greedy-program-uses-up-the-catalogs-ballast.md)); and on HDFS, a very slow disk that cannot be avoided ([E40](../journal/bugs/hdfs-stops-on-a-needed-disk-that-is-very-slow.md)).
+- Servers that are left take [no more shards than their heaps hold](bugs/survivors-cannot-hold-every-shard.md), which is 16,384 on the least heap. The rest wait for another server.
+- If *every* heir creeps, each keeps its orphans for as long as it makes progress. No cure is possible: [there is nobody quicker](bugs/creeping-heirs-kept-their-shards.md) to give them to.
+- These open bugs also **break** the 60 s: a catalog that is starved of processors ([K25](bugs/starved-catalog-commits-nothing.md)) or of disk ([K23](bugs/greedy-program-uses-up-the-catalogs-ballast.md)); and on HDFS, a very slow disk that cannot be avoided ([E40](bugs/hdfs-stops-on-a-needed-disk-that-is-very-slow.md)).
 
 ### Past the fault model
 
@@ -52,11 +52,11 @@ While the catalog cannot, each copy's node has four other file nodes or catalog 
 A write is lost only if its server and the coordinators die, and each of its copies, and each disk that has been told its length, has gone back in time or does not answer.
 Every node in reach is then just as it would be had the write never been made, and after such a plain power cut the shards must open. Only a further disk that each write waited for could tell the two apart, and one more old disk would undo that.
 When a whole copy returns, `refloat lost list` reports the loss, unless the copy cannot tell it from writes that were in flight.
-[The argument](../journal/bugs/two-old-disks-look-like-a-shorter-log.md#what-is-left) is pinned by `OldDisksTest`.
+[The argument](bugs/two-old-disks-look-like-a-shorter-log.md#what-is-left) is pinned by `OldDisksTest`.
 
 **Two racks.** While one rack of two is away, the shards must go on, and their writes can lie only in the other, on two disks or more. They are refused while that rack is away in turn, and spread over both when both are up.
 If all of those disks are destroyed before that, the writes are lost, and `refloat lost` says so. With three racks or more, nothing is acknowledged from one.
-[The argument](../journal/bugs/two-racks-acknowledge-from-one.md) is pinned by `TwoRacksTest`.
+[The argument](bugs/two-racks-acknowledge-from-one.md) is pinned by `TwoRacksTest`.
 
 ## The record
 
@@ -86,31 +86,31 @@ The record ends with a scan of the whole table. The checks are in `io.refloat.dr
 | | An accepted cancel rolls back (P) | such an operation completing | `OperationCheck` |
 | | A refused or rolled-back operation leaves no trace, even if a copy of its request comes late (so a submission that meets overload is *unknown*, not refused). One token is one operation, however often it is sent (C, P) | a table that the completed ones, each taken once, do not explain | `OperationCheck` |
 | | A table or family made under an old name starts empty (P) | a cell from before the drop | `OperationCheck` |
-| `WHOLE_SNAPSHOT` | [A snapshot](snapshots.md) has whole rows, and every write acknowledged before it began. Each write that a drop, truncate, range delete or restore removes is in its snapshot, and no retry brings it back (D) | a count outside what was acknowledged and tried | `SnapshotTrial` |
-| `WHOLE_BACKUP` | [A restored backup](backups.md) has whole rows, and every write acknowledged before it began (D) | a row or a count that is not as it was then | `FileTrial` |
-| `WHOLE_BULK_LOAD` | [A bulk load](bulk-load.md) shows wholly or not at all, at one instant, above earlier writes and below later ones (D) | a row that lacks it after another has shown it; a cell of an abandoned load; a wrong row afterwards | `FileTrial` |
+| `WHOLE_SNAPSHOT` | [A snapshot](../docs/snapshots.md) has whole rows, and every write acknowledged before it began. Each write that a drop, truncate, range delete or restore removes is in its snapshot, and no retry brings it back (D) | a count outside what was acknowledged and tried | `SnapshotTrial` |
+| `WHOLE_BACKUP` | [A restored backup](../docs/backups.md) has whole rows, and every write acknowledged before it began (D) | a row or a count that is not as it was then | `FileTrial` |
+| `WHOLE_BULK_LOAD` | [A bulk load](../docs/bulk-load.md) shows wholly or not at all, at one instant, above earlier writes and below later ones (D) | a row that lacks it after another has shown it; a cell of an abandoned load; a wrong row afterwards | `FileTrial` |
 | `VALID_REQUEST` | A valid request may be delayed or pushed back (B), but is never called wrong (P) | `INVALID`, `NOT_FOUND` or `INTERNAL` for a table and family that exist; `STORAGE_FULL` before the drill has filled the disks | `Ledger` |
 | `DECIDED` | None: the checker could not decide a row within its bounds, or a machine's clock may have been over 5 ms out | It is reported as a violation, never passed | `OrderSearch`, `Load` |
 
 ## The whole data model
 
 Beside the recorded load, chaos and each seed's *wide* run of the simulation have a table whose answers are checked one by one against a simple
-model (`io.refloat.drill.model`, and [why it is built so](../journal/decisions/checking-the-data-model.md)). It draws limits on age and on versions, timestamps from the client and from the server,
+model (`io.refloat.drill.model`, and [why it is built so](decisions/checking-the-data-model.md)). It draws limits on age and on versions, timestamps from the client and from the server,
 values and rows of over a megabyte, deletes of every kind, conditions, counters, selections, scans whole and in pieces, and alterations, splits,
 merges and moves in between, while wall clocks jump. The wide run also draws up to 24 clients, heaps from 32 MB, and a map of two pages.
 
 | name | promise | broken if an answer shows |
 |---|---|---|
-| `LATEST_WRITE` | A version is there until it is deleted, replaced or hidden by a limit, whatever one machine's clock says. A put after a delete, or after a limit was raised, is not hidden by either (D) | a version missing that is over 5 s from expiring, and among as many as its family keeps; a condition that did not see the newest. **Broken** by the open bug [C48](../journal/bugs/very-fast-clock-is-believed.md), and for a cell that a client stamped by [C1](../journal/bugs/timestamps-without-right-clocks.md) |
-| `GONE_FOR_GOOD` | A put with the same timestamp replaces that version. What a limit has once hidden never comes back, so no read depends on when a flush or compaction ran. While an alteration is in progress, either limit may apply (D) | a version that was deleted or replaced, that expired over 5 s ago (but see below), that a former limit must have hidden, or that an earlier read found gone. The 5 s are **broken** by the open bug [C1](../journal/bugs/timestamps-without-right-clocks.md) |
-| `TRUE_TIME` | A timestamp that a server picks is near the true time, and never goes back in its row (D, P) | one that is over 5 s off (but see below), or below that of an earlier change. **Broken** by the open bugs [C1](../journal/bugs/timestamps-without-right-clocks.md), [C44](../journal/bugs/woken-machine-stamps-in-the-past.md) and [C48](../journal/bugs/very-fast-clock-is-believed.md) |
+| `LATEST_WRITE` | A version is there until it is deleted, replaced or hidden by a limit, whatever one machine's clock says. A put after a delete, or after a limit was raised, is not hidden by either (D) | a version missing that is over 5 s from expiring, and among as many as its family keeps; a condition that did not see the newest. **Broken** by the open bug [C48](bugs/very-fast-clock-is-believed.md), and for a cell that a client stamped by [C1](bugs/timestamps-without-right-clocks.md) |
+| `GONE_FOR_GOOD` | A put with the same timestamp replaces that version. What a limit has once hidden never comes back, so no read depends on when a flush or compaction ran. While an alteration is in progress, either limit may apply (D) | a version that was deleted or replaced, that expired over 5 s ago (but see below), that a former limit must have hidden, or that an earlier read found gone. The 5 s are **broken** by the open bug [C1](bugs/timestamps-without-right-clocks.md) |
+| `TRUE_TIME` | A timestamp that a server picks is near the true time, and never goes back in its row (D, P) | one that is over 5 s off (but see below), or below that of an earlier change. **Broken** by the open bugs [C1](bugs/timestamps-without-right-clocks.md), [C44](bugs/woken-machine-stamps-in-the-past.md) and [C48](bugs/very-fast-clock-is-believed.md) |
 | `SELECTED_CELLS` | A read gives what was selected, in order (P) | a column, a version or a timestamp that was not asked for; cells out of order |
 | `ATOMIC_ROW` | A get or a scan gives a row of any width as of one instant (P) | a get, sent during a write, that is neither the row before it nor the row after it |
 | `COMPLETE_SCAN` | A scan in pieces skips nothing that was not touched meanwhile (P) | a missing row, or (as `LATEST_WRITE`) a missing family |
 | `VALID_REQUEST` | A row is readable whatever tombstones it has (P) | `ROW_TOO_LARGE`; `INVALID`, unless a family that the request names may have been dropped just then |
 
-Time for which the whole cluster was off [does not count towards a cell's age](../journal/decisions/cluster-time.md#what-it-cannot-do), and nor does a step of its time, or what a lone machine's clock [gains on a client's](../journal/bugs/very-fast-clock-is-believed.md#clients-as-a-second-clock). So expiry may be late by that much, until the limit on age, or three minutes, has passed since.
-If a family with no limit took timestamps from a client whose clock was over 10 s behind, a later limit [goes by that clock](../journal/bugs/timestamps-without-right-clocks.md#a-limit-that-comes-after-the-cell-c4) in that shard, until the limit has passed since the last such put.
+Time for which the whole cluster was off [does not count towards a cell's age](decisions/cluster-time.md#what-it-cannot-do), and nor does a step of its time, or what a lone machine's clock [gains on a client's](bugs/very-fast-clock-is-believed.md#clients-as-a-second-clock). So expiry may be late by that much, until the limit on age, or three minutes, has passed since.
+If a family with no limit took timestamps from a client whose clock was over 10 s behind, a later limit [goes by that clock](bugs/timestamps-without-right-clocks.md#a-limit-that-comes-after-the-cell-c4) in that shard, until the limit has passed since the last such put.
 The model (`TimeOff`) counts such an outage from the last answer before it to the first after it, and allows one more minute for the recovery. If no majority of right clocks is up after it, timestamps may be behind by its length until 5 s after there is one. Nothing may go early or come back.
 
 ## Promises that other evidence must show
@@ -118,36 +118,36 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | promise | shown by |
 |---|---|
 | A fenced log holds every acknowledged entry, is the same to all readers, and is never acknowledged again. Files appear whole. A generation has one winner (S) | the storage contract tests; `drill storage`; `drill simulation --file-service` |
-| A restarted coordinator replays millions of entries within 30 s (B) | `drill coordinator-restart`, `SnapshotsTest`. Snapshots [bound the log](../journal/bugs/replay-of-ten-million-entries-is-too-slow.md). With `--no-snapshots`, ten million entries need three processors and the optimising compiler |
+| A restarted coordinator replays millions of entries within 30 s (B) | `drill coordinator-restart`, `SnapshotsTest`. Snapshots [bound the log](bugs/replay-of-ten-million-entries-is-too-slow.md). With `--no-snapshots`, ten million entries need three processors and the optimising compiler |
 | Every change of state is in the procedure log before it takes effect, and a deposed coordinator sends and answers nothing (B, D) | `TakeoverTest`; `drill simulation` |
 | A restarted coordinator goes on where the last one stopped, with its locks (B, D). A damaged or missing log stops it, and is never taken for an empty one (D) | `LockingTest`, `SnapshotsTest`; `drill simulation` |
 | One stuck procedure does not starve 10,000 others (B) | `drill stuck-lock` |
 | Logs are split in parallel across the survivors (B); blackout and its guards (D) | `drill rack-loss` |
-| At the brief's size, 40 servers with 16,000 shards and 80 GB of log come back within 60 s, with no write lost or doubled: also unsplit, and with the coordinator killed meanwhile (B) | `drill rack-loss --fault outside --shape full`, in [the benchmarks](benchmarks.md). Its evictions and bystanders' waits are figures, and fail no run |
+| At the brief's size, 40 servers with 16,000 shards and 80 GB of log come back within 60 s, with no write lost or doubled: also unsplit, and with the coordinator killed meanwhile (B) | `drill rack-loss --fault outside --shape full`, in [the benchmarks](../docs/benchmarks.md). Its evictions and bystanders' waits are figures, and fail no run |
 | The coordinator carries 600 servers, 240,000 shards and 1,000 followers of the map, and evicts nobody for it (B) | `drill fleet`, whose servers hold no data |
 | A follower's map is a true one, however far behind it was and whichever coordinator it asks. A whole map is no older than the request for it (D, P) | `MapTest`, `ShardMapTest`; `drill fleet` |
 | A standby answers a held question on taking over, and so does a catalog member on coming to lead (D, P) | `MapTest`, `LeaderSearchTest` |
 | An inquiry is answered as its open would be, and begins nothing (P). A recovery in which all get on is not begun again, and heirs that creep lose their orphans within seconds, or within 30 s if most do | `CommandTest`, `SlowServersTest`; `drill simulation` |
 | Splitters that are silent or creep are left within seconds, unless the heir could do no better itself (B's 60 s) | `InheritanceTest` |
 | A replay fits its memory whatever the shape of the log, also on an heir that is smaller than the dead server (D) | `ReplayMemoryTest`, the server's `RecoveryTest` |
-| A shard that kills its heirs, while they open it or afterwards, soon kills only servers that have no other shards, and is shown to the operator. Innocent suspects are back within seconds (D) | `QuarantineTest`. With few servers and nothing to restart them, it is **broken** by the open bug [K27](../journal/bugs/deadly-shard-uses-up-servers.md) |
+| A shard that kills its heirs, while they open it or afterwards, soon kills only servers that have no other shards, and is shown to the operator. Innocent suspects are back within seconds (D) | `QuarantineTest`. With few servers and nothing to restart them, it is **broken** by the open bug [K27](bugs/deadly-shard-uses-up-servers.md) |
 | A rack that returns has 90% of its share of shards within five minutes. Nothing is moved, split or merged unasked during a recovery or when switched off, and a cold start places evenly (C, D) | `BalancerTest`, `PlannersTest`; `drill fleet`, `drill lifetime`. The simulation and chaos run with all three on, and `OperationCheck` takes the cluster's own operations from its list |
 | A large or hot shard is split, one row never, and a table is not merged below its first size (C, D) | `AutomaticSplitsTest`, `PlannersTest` |
-| A drained server gets no shards while there is another. A drain that rolls back gives each shard one try at going back. A restart of every node in turn fails no request (C) | `DrainTest`, `CrashAtEveryRecordTest`; `drill rolling-restart`. The first gives way to the limit of 60 s if every other server is full or keeps failing: [C35](../journal/bugs/drained-server-gets-shards-that-others-fail-to-open.md) |
+| A drained server gets no shards while there is another. A drain that rolls back gives each shard one try at going back. A restart of every node in turn fails no request (C) | `DrainTest`, `CrashAtEveryRecordTest`; `drill rolling-restart`. The first gives way to the limit of 60 s if every other server is full or keeps failing: [C35](bugs/drained-server-gets-shards-that-others-fail-to-open.md) |
 | A burst of operations keeps few shards offline, makes no write wait over 1 s, and gets nobody evicted (D) | `AdmissionTest`; `drill split-burst` |
 | Small writes from many clients wait at most one beat, of 30 ms as shipped. One client, or a large call, does not wait (C, P) | `BeatTest`, `ServerBatcherTest`, `FanInTest` |
 | A client that takes in only the changes among file nodes has the catalog's own list (P) | `NodeTableTest`, `SilentNodesTest` |
 | A client's request of over 24 MB or two million parts is refused before it is parsed (P) | `RequestScreenTest` |
-| With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
+| With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](../docs/security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
 | The console obeys the same roles, and records who cancels. No foreign web page can cancel through it, frame it or read it, and no key or name becomes markup. An open page follows the loss of the rack that serves it (C) | `ConsoleInBrowserTest`, `ConsoleTest`, `SecureClusterTest` |
 | An operation keeps the name of its submitter through takeovers. `check` finds a missing file, and nothing in a sound cluster. Every metric that an alert or the dashboard names exists (C) | `ObservabilityTest`, `SnapshotsTest`, `SecureClusterTest` |
-| No valid or invalid request ends a process, or spoils another client's answers (D) | `drill hostile`: [25 attacks](../journal/decisions/hostile-client.md) from 32 connections, on heaps of 256 MB, which may evict no server; `RequestScreenTest`, `StreamGuardTest`, `ConnectionLimitTest`, `ListingQueueTest`. Without TLS, anybody may call the methods that nodes use among themselves: those are screened for size, and then obeyed. **Broken** by the open bug [R3](../journal/bugs/poisoned-stamps-stopped-other-clients.md) |
-| A decoder of requests or files gives a value or its declared error, in bounded memory and time, also behind a right checksum (D, S) | `./dev fuzz` ([what it found](../journal/decisions/fuzzing.md)); `CorpusTest` |
+| No valid or invalid request ends a process, or spoils another client's answers (D) | `drill hostile`: [25 attacks](decisions/hostile-client.md) from 32 connections, on heaps of 256 MB, which may evict no server; `RequestScreenTest`, `StreamGuardTest`, `ConnectionLimitTest`, `ListingQueueTest`. Without TLS, anybody may call the methods that nodes use among themselves: those are screened for size, and then obeyed. **Broken** by the open bug [R3](bugs/poisoned-stamps-stopped-other-clients.md) |
+| A decoder of requests or files gives a value or its declared error, in bounded memory and time, also behind a right checksum (D, S) | `./dev fuzz` ([what it found](decisions/fuzzing.md)); `CorpusTest` |
 | The release runs with only a JDK. Machines start in any order, `machine down` keeps their data, and `machine up` starts what is dead (C) | `scripts/test-release.sh`, `MachineCommandsTest` |
 | A drill on several machines checks their histories together, and all stop if one fails or dies (C) | `TeamLoadTest`, `OutsideFaultTest` |
-| After any faults within the model, every node comes back and every file regains its copies, with no human (D, C). None exits on a full disk | `drill chaos` after each storm; `drill storage`; `drill simulation --file-service`. **Broken** by the open bugs [F3](../journal/bugs/log-on-two-copies-needs-both.md) and [F51](../journal/bugs/empty-file-node-finds-no-relay.md) |
+| After any faults within the model, every node comes back and every file regains its copies, with no human (D, C). None exits on a full disk | `drill chaos` after each storm; `drill storage`; `drill simulation --file-service`. **Broken** by the open bugs [F3](bugs/log-on-two-copies-needs-both.md) and [F51](bugs/empty-file-node-finds-no-relay.md) |
 | A pause of 1.5 s of one server or the coordinator, a pause of everything, a lossy link, full collections and heavy load evict nobody. A rack that stalls fails no request, gets no other server evicted, and heals by itself (a target, beyond B) | `drill false-alarms` |
-| No single fault of one role or one rack, held in place, makes a request wait over 10 s or gets a healthy server evicted (a target, beyond B) | `drill failover`, in [the benchmarks](benchmarks.md#other-faults). A flood can **break** it, which is the open bug [K26](../journal/bugs/floods-evict-a-healthy-server.md). So can [a wrong MTU](../journal/bugs/link-that-loses-large-packets.md), which takes some 15 s to detect, and on HDFS [E26](../journal/bugs/hdfs-cut-links-undo-each-other.md) |
+| No single fault of one role or one rack, held in place, makes a request wait over 10 s or gets a healthy server evicted (a target, beyond B) | `drill failover`, in [the benchmarks](../docs/benchmarks.md#other-faults). A flood can **break** it, which is the open bug [K26](bugs/floods-evict-a-healthy-server.md). So can [a wrong MTU](bugs/link-that-loses-large-packets.md), which takes some 15 s to detect, and on HDFS [E26](bugs/hdfs-cut-links-undo-each-other.md) |
 | A coordinator that is cut off from the catalog, or from every server, or that hardly runs, gives way to one that is not so (B's 60 s) | `TakeoverTest`, `FailureDetectionTest`, `SlowCoordinatorTest`, `SlowLinkTest`; `drill simulation` |
 | A server that is cut off from the catalog or the file nodes is evicted, and given no shards until it can serve them (D) | `LostCatalogTest`, `LifeCycleTest`; `drill simulation`, `drill chaos` |
 | A catalog leader that callers cannot reach, or whose disk alone is slow, stops no recovery (B's 60 s) | `CatalogGroupTest`, `DiskWatchTest`; `drill chaos` |
@@ -160,9 +160,9 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A read does not wait for a silent copy when repair has made others (D) | `MovedCopiesTest` |
 | An heir opens and reads its files without the catalog, also some minutes after repair has moved every copy (D) | `RecordedLocatorsTest` |
 | Recovery never waits for an operator's procedure (D) | `drill stuck-lock` |
-| No state needs a repair tool: no shard is offline and no server is dead with nobody working on it ([hazards](hazards.md)) | `Invariants`, which `drill simulation` checks as it goes |
+| No state needs a repair tool: no shard is offline and no server is dead with nobody working on it ([hazards](../docs/hazards.md)) | `Invariants`, which `drill simulation` checks as it goes |
 | A backlog of reads on cold shards is worked off, in bounded memory (B's 60 s, D) | `ReadBacklogTest`, `ReadScopeTest`, `SlowStorageTest`; `drill chaos` |
-| Reads and writes go on while there is no coordinator, and an idle shard does not pin the log (C, D) | `LifeCycleTest`, `UpkeepTest`, `NoCoordinatorTest`. **Broken** by the open bugs [S13](../journal/bugs/last-server-refuses-tables-with-an-age.md). Tables with a limit on age then [need the catalog](../journal/bugs/expired-cells-shown-while-time-is-unrecorded.md) |
+| Reads and writes go on while there is no coordinator, and an idle shard does not pin the log (C, D) | `LifeCycleTest`, `UpkeepTest`, `NoCoordinatorTest`. **Broken** by the open bugs [S13](bugs/last-server-refuses-tables-with-an-age.md). Tables with a limit on age then [need the catalog](bugs/expired-cells-shown-while-time-is-unrecorded.md) |
 | A request that is refused during a move is tried again, and what was in flight to a dead owner goes to its heir at once (B, D) | the client's `WriteTest`, `NewOwnerTest` |
 | The copies on a disk that dies or hangs under a running node are made again elsewhere. A full or slow disk is not taken for dead (D) | `DeadDiskTest`; `drill simulation --file-service`, `drill chaos` |
 | Repair takes files with one copy first, and its wait outlasts the catalog's leader (D) | `RepairOrderTest` |
@@ -170,30 +170,30 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A file or log that has lost all copies is named with its tables and keys, and is given up only by an operator, with nothing else (D) | `LostSegmentsTest`, `FalseLossTest`, `LastCopyTest`, `SalvageTest`, `AbandonLostTest`, `AbandonUnfencedLogTest`, `AbandonDamagedLogTest`, `SalvagedCellsTest` |
 | Retiring is refused if too few nodes, racks or bytes would be left, outlasts a restart of the catalog, and can be cancelled (C, D) | `RetirementTest`; `drill simulation --file-service` |
 | Disks become even again, and changes of membership do not multiply the copysets (D) | `BalancingTest`, `CopysetPlannerTest`, `RetirementTest` |
-| A file or log has three copies, over as many racks as are alive, and never under two. With three racks or more, nothing is acknowledged from one. A follower of a log sees only what was acknowledged (D, S) | `LogWriterFaultsTest`, `RepairTest`, `LastRackTest`; `drill storage`. A cluster of two racks does acknowledge from one, [as it must](#past-the-fault-model) |
+| A file or log has three copies, over as many racks as are alive, and never under two. With three racks or more, nothing is acknowledged from one. A follower of a log sees only what was acknowledged (D, S) | `LogWriterFaultsTest`, `RepairTest`, `LastRackTest`; `drill storage`. A cluster of two racks does acknowledge from one, [as it must](../docs/fault-model.md#what-no-system-could-do) |
 | Calls that share a stream each get their own answer, none is delivered twice, and one that is said to have reached nobody did not (P) | `CallStreamsTest` |
 | A connection that is silent or rejected is replaced by a new one, or by a tunnel through one peer. Neither a tunnel that fails nor a refusal that other nodes do not meet is taken for a dead process, and a relay reaches only members of its cluster (B's 60 s, D) | `PeerPathsTest`; the `cut-from` and `rejected-by` cases of `drill failover` |
-| The catalog's elections settle on a slow machine, and a leader that is slow alone is replaced (B's 60 s, D) | `ElectionTimeoutTest`; `bench catalog --starve`; `drill failover`. **Broken** by the open bug [K25](../journal/bugs/starved-catalog-commits-nothing.md), and behind a firewall by [F14](../journal/bugs/good-catalog-leader-is-unseated.md) |
+| The catalog's elections settle on a slow machine, and a leader that is slow alone is replaced (B's 60 s, D) | `ElectionTimeoutTest`; `bench catalog --starve`; `drill failover`. **Broken** by the open bug [K25](bugs/starved-catalog-commits-nothing.md), and behind a firewall by [F14](bugs/good-catalog-leader-is-unseated.md) |
 | One slow file node is left behind by writers and passed over by readers (D) | `PeerHealthTest`, `LogWriterFaultsTest`; `drill simulation --file-service`; `SlowDiskOfThreeTest` |
 | No answer depends on a limit on time. One that is too short costs only failovers (C) | `drill simulation`, which draws four of the six |
 | No wrong wall clock, at a start or later, makes a cell that a server stamped expire early. A minority of them, or a short jump of all, changes no timestamp either, whoever is heard first. A takeover keeps the cluster's time (D) | `RunningTimeTest`, also with file nodes; `AnchoredClocksTest`, `ClocksOfRequestsTest`, `TimeRuleTest`, `WrongClockTest`, `ClusterClockTest`; `ColdStartRun` and `StoppedClocksRun`, in every plain seed of `drill simulation` |
 | A value of 10 MB is taken by a server with a heap of 256 MB, and a row of up to 256 MB is read as of one instant. What could never fit is refused with a clear error (C, D) | `drill hostile`; `CutRowTest` and `WideRowInstantTest`, with far smaller rows |
-| Through a gateway each attempt keeps the promises above, and [a retry is a new write](bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](../journal/bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The open bugs [K18](../journal/bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](../journal/bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](../journal/bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
+| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The open bugs [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
 | HDFS keeps the same contract of storage, and acknowledges nothing that is on fewer than two disks, or in one rack of three (C, S) | `HdfsStorageTest`, `HdfsFaultTest`, `HdfsRestartTest`, `HdfsRacksTest`; `drill storage`, `drill zombie` and `drill power-loss --bad-disk` with `--storage hdfs` |
 | `/ready` answers 200 only while a node can do its work. A bad key or value in a configuration file stops the node (C) | `HttpPortTest`, `SecureClusterTest`, `NodeOptionsTest` |
-| The promises also hold on three and four racks, with suspended servers, disks that are mounted late, large values beside slow readers, queued alterations, reused tokens and interrupted scans (B, C) | `drill chaos` with [`--racks` and `--extras`](../journal/decisions/chaos-extras.md) |
+| The promises also hold on three and four racks, with suspended servers, disks that are mounted late, large values beside slow readers, queued alterations, reused tokens and interrupted scans (B, C) | `drill chaos` with [`--racks` and `--extras`](decisions/chaos-extras.md) |
 | A server that wakes from a long pause after its log was split acknowledges nothing (B) | `drill zombie` |
 | An operation ends whole or undone after a crash at any record (B, C) | `CrashAtEveryRecordTest` |
 | No file that a record names is deleted, and none that no record names is kept for ever (D) | `drill simulation`; `NamespaceTest`, `RepairTest` |
-| Nobody is evicted for what ails most servers, or the coordinator (D) | `FailureDetectionTest`, `LostCatalogTest`. **Broken** by the open bug [C70](../journal/bugs/most-servers-are-evicted-for-one-pause.md) |
+| Nobody is evicted for what ails most servers, or the coordinator (D) | `FailureDetectionTest`, `LostCatalogTest`. **Broken** by the open bug [C70](bugs/most-servers-are-evicted-for-one-pause.md) |
 | A node or client keeps to its first catalog, and a catalog that lost all its disks deletes nothing (D) | `FolderIdentityTest`, `RepairTest` |
 | A process or disk of another cluster is refused with an error that says so (D) | `StrangersTest`, `FolderIdentityTest`, `ClusterIdOptionTest`, `MachineCommandsTest` |
 | A dead server's log that is missing, or shorter than its heartbeats said, keeps its shards offline (D) | `LostLogTest` |
-| On full disks writes are refused as `STORAGE_FULL`, while reads, recoveries, restarts and drops go on. Writes resume by themselves (D) | `FullStorageTest`, `FullDisksTest`; `FullDiskSpell`, in every fourth seed of `drill simulation` and at the end of `drill chaos` of two minutes or more. **Broken** by the open bug [K23](../journal/bugs/greedy-program-uses-up-the-catalogs-ballast.md) |
+| On full disks writes are refused as `STORAGE_FULL`, while reads, recoveries, restarts and drops go on. Writes resume by themselves (D) | `FullStorageTest`, `FullDisksTest`; `FullDiskSpell`, in every fourth seed of `drill simulation` and at the end of `drill chaos` of two minutes or more. **Broken** by the open bug [K23](bugs/greedy-program-uses-up-the-catalogs-ballast.md) |
 | A timestamp that the server picks never goes back; a retry too old to judge is "unknown", never applied again (D, P) | `DataModelTest`, `DedupTableTest` |
 | Memory and log are bounded by pushing back. No flood of requests ends a server, nor do callers that never read their replies (D) | `UpkeepTest`, `ExcessTest`, `FloodTest`, `MemoryBudgetTest`, `StreamGuardTest` |
-| A put does not wait behind another row's increment. A request is dropped only if it cannot meet its deadline, and one table's backlog holds up no other table (D, P) | `SchedulingTest`, `ServerBatcherTest`. Replies that a client leaves unread can **break** the last, which is the open bug [K29](../journal/bugs/unread-replies-hold-up-large-reads.md) |
-| Under three times its capacity a cluster still does 80% of it, refuses the rest early and evicts nobody; overload ends with its cause (D) | `drill overload`, which passed three runs of three just after [its fix](../journal/bugs/overload-outlasted-its-cause.md), with little slack on a quiet table's p99; `SlowStorageTest`, the client's `OverloadTest` |
+| A put does not wait behind another row's increment. A request is dropped only if it cannot meet its deadline, and one table's backlog holds up no other table (D, P) | `SchedulingTest`, `ServerBatcherTest`. Replies that a client leaves unread can **break** the last, which is the open bug [K29](bugs/unread-replies-hold-up-large-reads.md) |
+| Under three times its capacity a cluster still does 80% of it, refuses the rest early and evicts nobody; overload ends with its cause (D) | `drill overload`, which passed three runs of three just after [its fix](bugs/overload-outlasted-its-cause.md), with little slack on a quiet table's p99; `SlowStorageTest`, the client's `OverloadTest` |
 | Exit codes and JSON (C); `import` exits 0 only if all was acknowledged (C); a bad request changes nothing (P); a drill that is stopped gives no verdict, and every other gives one (C) | the tests of `cli` and `client` |
 
 ## What the record cannot show
@@ -218,9 +218,9 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
   The recorded load has both, but only with small values and the server's timestamps.
 - An error of under 5 s in the cluster's time, or which of two limits applied during an alteration.
 - Values of over 1.2 MB under faults, or rows of over a few megabytes. The hostile client sends them, and does not check its own answers.
-- How well other clients are served during an attack, beyond the limit of 60 s. Without TLS, a client can [pass for a node](../journal/bugs/clients-share-a-port-with-nodes.md), and so use the nodes' threads.
+- How well other clients are served during an attack, beyond the limit of 60 s. Without TLS, a client can [pass for a node](bugs/clients-share-a-port-with-nodes.md), and so use the nodes' threads.
 - Damage behind a right checksum that decodes to another valid value.
 - That an heir has missed the *last* edits of a log, until somebody reads one of their rows: no later counter shows the gap.
-  The final scan reads every row. The cluster itself notices only [what a heartbeat had reported](../journal/decisions/storage-cluster-identity.md#a-log-that-is-missing-or-short).
+  The final scan reads every row. The cluster itself notices only [what a heartbeat had reported](decisions/storage-cluster-identity.md#a-log-that-is-missing-or-short).
 - That a token is still known much later: it names its operation until a day after that has ended. Rather than forget one sooner, the coordinator
-  [refuses new operations](../journal/bugs/small-operations-killed-every-coordinator.md). An operation's outcome may be forgotten sooner, after 100,000 others, or fewer in a small heap.
+  [refuses new operations](bugs/small-operations-killed-every-coordinator.md). An operation's outcome may be forgotten sooner, after 100,000 others, or fewer in a small heap.
