@@ -1,0 +1,251 @@
+# Bugs
+
+Each bug has a page with how it showed, its cause, the cures that were weighed, and its test. Tests and [the known issues](../../docs/known-issues.md) refer to bugs by these ids.
+
+## Open, or fixed only in part
+
+| id | what happened | status |
+|---|---|---|
+| C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open |
+| C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
+| C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
+| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open |
+| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open |
+| C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
+| E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
+| E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
+| F3 (what is left of it) | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md) | open |
+| F14 | [A good leader of the catalog is unseated while most members cannot call out](good-catalog-leader-is-unseated.md) | open |
+| F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
+| F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |
+| G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | open |
+| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | in part; the rest is Bigtable's rule |
+| K11 | [A lost rack and one restart stopped the default cluster's catalog](lost-rack-and-restart-stopped-the-catalog.md) | fixed for the default layouts |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | open |
+| K20 | [Under overload, a quiet table's p99 passed three times its usual](quiet-table-slows-under-overload.md) | not reproduced |
+| K23 | [A program that keeps filling the catalog's disks uses up their ballast](greedy-program-uses-up-the-catalogs-ballast.md) | open |
+| K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | open |
+| K26 | [A flood or starvation can get a healthy server evicted](floods-evict-a-healthy-server.md) | open |
+| K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
+| K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | open |
+| K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
+| K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
+| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open |
+| S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
+| T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
+|  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
+|  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
+
+## Fixed
+
+| id | what happened | status |
+|---|---|---|
+| A1 | [On a secured HDFS no log could be fenced](secured-hdfs-could-not-fence.md) | fixed |
+| A5 | [A pause of the catalog unseated its leader](pause-unseated-the-catalogs-leader.md) | fixed |
+| C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed |
+| C7, K31 | [Small operations killed every coordinator, and tokens were forgotten early](small-operations-killed-every-coordinator.md) | fixed |
+| C8, C9, T3, K10, P3 | [Quarantine kept harmless shards offline](quarantine-kept-harmless-shards-offline.md) | fixed |
+| C10, K15, K12 | [Operations that never ended, and held up the drop](operations-that-never-ended.md) | fixed |
+| C11, C13 | [A monotonic clock that stood still, or leapt, expired cells early](stopped-clocks-expire-cells-early.md) | fixed |
+| C12 | [Cells that expired while the time could not be recorded came back at a cold start](unrecorded-time-brings-cells-back.md) | fixed |
+| C14 | [Five ways in which the running time still hid a put, or brought cells back](running-time-went-wrong.md) | fixed |
+| C15 | [A family's former limits grew without bound](former-limits-grew-without-bound.md) | fixed |
+| C20 | [A suspended coordinator took the time back when it woke](woken-coordinator-takes-the-time-back.md) | fixed |
+| C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](catching-up-expired-a-put.md) | fixed |
+| C22 | [Small leaps of the coordinator's monotonic clock add up, and expire cells early](small-leaps-add-up.md) | fixed |
+| C23 | [Timestamps were behind for a minute after the coordinator was paused](paused-coordinator-stamped-in-the-past.md) | fixed |
+| C24 | [Servers that woke late from a pause aged what had been written meanwhile](late-wakers-aged-new-cells.md) | fixed |
+| C25 | [A new cluster's time began over 100 ms behind](first-time-came-from-a-stale-report.md) | fixed |
+| C26 | [A woken coordinator did not read the marks of servers that had died meanwhile](woken-coordinator-did-not-read-the-marks.md) | fixed |
+| C27 | [Expired cells came back after the coordinator was paused twice](second-pause-left-the-marks-unread.md) | fixed |
+| C28 | [The first server to wake stamped tables with no limit on age in the past](first-waker-stamped-plain-tables-in-the-past.md) | fixed |
+| C29 | [Paused servers age what a suspended machine stamped on waking](paused-servers-age-what-a-suspended-one-stamped.md) | fixed |
+| C30 | [Too many orphans killed the last server, again and again](too-many-orphans-killed-the-last-server.md) | fixed |
+| C32 | [A flood of held calls filled a coordinator's heap, which ended when it was a standby](standby-ran-out-of-memory.md) | fixed |
+| C33 | [The first server to be back after a power cut kept every shard](first-server-back-kept-every-shard.md) | fixed |
+| C34 | [Two full servers kept orphans from a third that had room](two-full-servers-kept-orphans-from-a-third.md) | fixed |
+| C40 | [A drain into a full server took healthy shards offline](drain-into-a-full-server-took-shards-offline.md) | fixed |
+| C41 | [Servers that wake after a cold start hide cells that come back](late-wakers-hide-cells-that-come-back.md) | fixed |
+| C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](leap-of-the-only-machine-of-servers.md) | fixed |
+| C43 | [A server that is cut off while both of its clocks leap stamps cells in the future](cut-off-server-stamps-by-a-leapt-clock.md) | fixed |
+| C45 | [With servers on fewer than three machines, a fast clock expires cells early](fast-clock-among-two-machines.md) | fixed |
+| C46 | [Small leaps in quick succession expired cells early](quick-small-leaps-add-up.md) | fixed |
+| C47 | [The return of a second machine stopped tables with a limit on age for some seconds](a-join-caused-a-cold-start.md) | fixed |
+| C49 | [Heartbeats that arrived late backed a woken coordinator's time](late-heartbeats-back-a-woken-coordinator.md) | fixed |
+| C50 | [If the last coordinator dies as it begins a cold start, tables with a limit on age stop](unfinished-cold-start-stops-tables-with-an-age.md) | fixed |
+| C51 | [A coordinator that had failed to read the marks of the time did not try again](marks-were-not-read-again.md) | fixed |
+| C52 | [A server's first two witnesses could share a machine](two-witnesses-on-one-machine.md) | fixed |
+| C60 | [A coordinator whose clock ran at several times its rate expired cells early](fast-coordinator-outran-the-heartbeats.md) | fixed |
+| C61 | [A server that woke from a suspension stamped in the past, though its wall clock showed it](woken-server-stamped-plain-tables-in-the-past.md) | fixed |
+| C62 | [With servers on two machines and the coordinator on a third, a fast clock is believed](third-machine-did-not-outvote-a-fast-clock.md) | fixed |
+| C63 | [Frequent takeovers put off a step of the cluster's time](takeovers-put-off-a-step.md) | fixed |
+| C64 | [Machines that had been drained and switched off still counted in the vote on the time](drained-machines-were-missed-in-the-vote.md) | fixed |
+| C71 | [A coordinator behind a slow link stayed, and gave every shard to its own machine](coordinator-behind-a-slow-link-stayed.md) | fixed |
+| C72 | [A machine behind a slow link can keep shards that it cannot serve](slow-link-keeps-shards-on-its-machine.md) | fixed |
+| C73 | [A server whose link lost only large packets kept its shards](link-that-loses-large-packets.md) | fixed |
+| C80 | [Two drained machines of five decided the time](drained-machines-outvoted-the-rest.md) | fixed |
+| C82 | [On slow storage, a needless takeover put off an eviction](needless-takeover-put-off-an-eviction.md) | fixed |
+| C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](slow-link-to-the-only-witness.md) | fixed |
+| C90 | [Expired cells were shown while nobody could record the time](expired-cells-shown-while-time-is-unrecorded.md) | fixed |
+| C91 | [Brief suspensions of most machines at once add up](brief-suspensions-of-most-machines-add-up.md) | fixed |
+| C92 | [Very slow disks stop tables with a limit on age](slow-disks-stop-tables-with-an-age.md) | fixed |
+| C93 | [A coordinator spoke for the paused server on its own machine](coordinator-spoke-for-its-own-sleeping-server.md) | fixed |
+| C95 | [Servers that were suspended together bring an expired cell back](servers-suspended-together-bring-a-cell-back.md) | fixed |
+| C96 | [A read that met a cold start of the time showed cells that had long expired](cold-start-showed-every-expired-cell.md) | fixed |
+| E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
+| E2 | [On HDFS, writes were acknowledged from one rack](hdfs-acknowledges-from-one-rack.md) | fixed |
+| E4 | [A queued alteration undid the one before it](queued-alter-undid-the-one-before.md) | fixed |
+| E5 | [After a cold start on HDFS, the coordinator did nothing for 36 s](coordinator-idles-after-a-cold-start.md) | fixed |
+| E6 | [The client said "certainly did not happen" of a drop that then happened](accepted-operation-said-not-done.md) | fixed |
+| E7, K17 | [A full gateway ended prompt calls, and even finished ones, as unknown](full-gateway-drops-answers.md) | fixed |
+| E8 | [A scanner that was interrupted skipped up to 10,000 rows](interrupted-scanner-skipped-rows.md) | fixed |
+| E9 | [Under a locale that is not installed, different keys became one row](missing-locale-merged-keys.md) | fixed |
+| E10 | [Copying a table with its versions kept only the oldest](copy-kept-the-oldest-version.md) | fixed |
+| E11 | [A token that was used again hid the second request](reused-token-hid-a-request.md) | fixed |
+| E12 | [`drill power-loss` could not start on HDFS](power-loss-drill-cannot-start-on-hdfs.md) | fixed |
+| E13 | [HDFS itself could cut a dead writer's log to its shortest copy, with no error](hdfs-closes-an-abandoned-log-by-itself.md) | fixed |
+| E14 | [On a slow HDFS, every fence and writer piled up new files, which made it slower](hdfs-fences-piled-up-new-files.md) | fixed |
+| E15 | [On HDFS with three DataNodes, one hung disk stops every log](hdfs-one-hung-disk-of-three-stops-every-log.md) | fixed |
+| E16, E17 | [On HDFS, a slow disk, or a second hung one, stalled logs for over 10 s](hdfs-logs-stay-on-a-slow-disk.md) | fixed |
+| E18 | [HDFS filled up, and puts were not refused](hdfs-filled-up-with-no-refusal.md) | fixed |
+| E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](hdfs-tells-other-users-only-a-sum.md) | fixed |
+| E20 | [On HDFS, a cut between two DataNodes stopped the logs of a third machine](hdfs-cut-between-datanodes-stopped-a-third.md) | fixed |
+| E21 | [On HDFS, a copy that was restarted for an upgrade passed for current](hdfs-upgrade-restart-passed-for-current.md) | fixed |
+| E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](hdfs-clock-set-back-lets-a-short-copy-count.md) | fixed |
+| E23 | [With `dfs.replication` at 1, writes were acknowledged from one disk](hdfs-acknowledged-from-one-disk.md) | fixed |
+| E24 | [Empty archive volumes hid that HDFS was full](hdfs-counted-volumes-of-other-types.md) | fixed |
+| E25 | [On HDFS, a healthy DataNode stayed avoided after the other end of its cut link died](hdfs-avoided-datanode-outlived-its-cut.md) | fixed |
+| E30 | [On HDFS, a slow DataNode stayed avoided although no file could be made without it](hdfs-slow-datanode-avoided-though-needed.md) | fixed |
+| E31 | [On HDFS, a DataNode that had been away was taken for full](hdfs-kept-room-for-blocks-that-never-came.md) | fixed |
+| E32 | [Empty disks hid that HDFS's SSDs were full](hdfs-counted-volumes-that-it-never-falls-back-to.md) | fixed |
+| E41 | [On HDFS, each new segment that failed kept room reserved](hdfs-kept-room-for-spares-that-failed.md) | fixed |
+| E42 | [Two file nodes that retired together never finished](two-file-nodes-never-retired-together.md) | fixed |
+| E43 | [One rack's SSD hid that HDFS's disks were full](hdfs-overlooked-the-volumes-that-it-falls-back-to.md) | fixed |
+| E50 | [On HDFS, rival fences once took two old copies for the whole log](hdfs-rival-fences-took-two-old-copies.md) | fixed |
+| F1 | [A disk that died under a running file node was never repaired](dead-disk-never-repaired.md) | fixed |
+| F2 | [`lost abandon` threw away a log that live disks still had](abandoning-threw-away-a-readable-log.md) | fixed |
+| F3, K3 | [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | fixed |
+| F4 | [Repair deleted the last good copy of a file](repair-deleted-the-last-copy.md) | fixed |
+| F5 | [Data that could be read was called lost](readable-data-called-lost.md) | fixed |
+| F6 | [One rotten bit in the leader's snapshot could stop the catalog](rotten-snapshot-kept-a-member-behind.md) | fixed |
+| F7 | [A late seal could list a copy on a retired node](seal-named-a-retired-node.md) | fixed |
+| F8 | [On three file nodes, writers kept returning to a slow disk](writers-return-to-a-slow-disk.md) | fixed |
+| F9 | [A catalog member could be taken in under another name than its own](member-replaced-under-another-name.md) | fixed |
+| F10 | [A writer moved to two copies, of which one was on a hung disk](writer-moved-onto-a-hung-disk.md) | fixed |
+| F11 | [An upgrade that was refused left two builds running](refused-upgrade-left-two-builds-running.md) | fixed |
+| F12 | [A leader of the catalog that nobody could call led for ever](catalog-leader-that-nobody-can-call.md) | fixed |
+| F13 | [A catalog that hears no file node calls every file lost](catalog-gave-up-every-node.md) | fixed |
+| F15 | [`lost abandon` gave up more than was shown if the last node went away after the order](order-to-abandon-outlives-what-was-shown.md) | fixed |
+| F16 | [A file node that restarted at a new address while cut off from the catalog stayed dead](moved-file-node-finds-no-relay.md) | fixed |
+| F17 | [Retiring was refused after it had ended](retiring-was-refused-after-it-had-ended.md) | fixed |
+| F20 | [The search past a damaged entry took hours](search-past-damage-never-ended.md) | fixed |
+| F21 | [`lost abandon` dropped a whole file because its last node stood still for a moment](abandoning-dropped-a-file-whose-node-paused.md) | fixed |
+| F22 | [`lost abandon` deleted files that servers were reading](abandoning-deleted-files-that-could-be-read.md) | fixed |
+| F30 | [Each retry began another search past a damaged entry](each-retry-began-another-search.md) | fixed |
+| F40 | [On HDFS, short copies replaced a segment that was known to be longer](hdfs-short-copy-replaced-a-longer-segment.md) | fixed |
+| F41 | [A key that was pasted from a listing named another shard or row](pasted-key-named-another-shard.md) | fixed |
+| F42 | [Lost files beyond the first 10,000 could stay out of reach](list-of-losses-hid-the-rest.md) | fixed |
+| F44 | [A full disk that another program kept filling stopped `machine up` from starting nodes](full-disk-kept-nodes-from-starting.md) | fixed |
+| F50 | [`lost abandon` took a damaged log for whole if a file node restarted meanwhile](salvage-took-a-damaged-log-for-whole.md) | fixed |
+| F52 | [One election of the catalog raised the alert that it keeps electing](one-election-raised-an-alert.md) | fixed |
+| F53 | [One disk that hung kept `machine up` from starting any node](hung-disk-kept-a-machine-down.md) | fixed |
+| F54 | [On a full disk, `machine up` started nothing if it was given its options again](unchanged-options-needed-room.md) | fixed |
+| F55 | [With thousands of lost files, shards stayed offline for minutes after `lost abandon`](each-salvage-read-the-whole-list.md) | fixed |
+| F60 | [On three racks, an append can wait just over a second when a rack loses power](append-waits-over-a-second-on-three-racks.md) | fixed |
+| G1 | [A gateway's resets made scans end early, with no error](node-scans-ended-early-with-no-error.md) | fixed |
+| G2 | [Long text came back spoilt through Google's Node client](text-was-cut-inside-a-character.md) | fixed |
+| G3 | [Some regular expressions matched the wrong rows](regex-confused-upper-and-lower-case.md) | fixed |
+| G4 | [A put at the timestamp that HBase's API shows vanished](put-at-a-shown-timestamp-vanished.md) | fixed |
+| G5 | [One entry that was too large failed its whole batch](one-large-entry-failed-its-batch.md) | fixed |
+| G7 | [A gateway's increment could be stamped just below an earlier change to its row](increment-stamped-below-an-earlier-change.md) | fixed |
+| G8 | [Many slow scans through a gateway evicted each other](slow-scans-evict-each-other.md) | fixed |
+| G9 | [A gateway that was overloaded with large values closed whole connections](overloaded-gateway-closes-connections.md) | fixed |
+| G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](hbase-client-drops-parts-of-a-scan.md) | fixed |
+| G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](put-beneath-a-clients-microseconds.md) | fixed |
+| G13 | [A version that a former limit hid can lend its timestamp to a gateway's put](hidden-version-lends-its-timestamp.md) | fixed |
+| G14 | [On a copy of a table, a put at the timestamp that HBase's API shows vanished](copy-forgot-who-picked-a-timestamp.md) | fixed |
+| G20 | [A write could be begun after its caller's deadline had passed](write-begun-after-its-deadline.md) | fixed |
+| G21 | [The manual said that a write was not applied after errors that the caller's own gRPC makes up](manual-took-callers-errors-for-refusals.md) | fixed |
+| G22 | [A gateway's scan went on after its caller had left, and failed if a family was dropped](gateway-scan-outlived-its-caller.md) | fixed |
+| G23 | [A gateway's scan for a rare column does not say how far it has come](gateway-scan-shows-no-progress.md) | fixed |
+| G24 | [Through a gateway, a very large batch for one row never ends](large-batch-for-one-row-never-ends.md) | fixed |
+| G40 (a fault of the drills) | [A drill called a request invalid when its gateway died](drill-called-a-closed-connection-invalid.md) | fixed |
+| K6 | [A suspended server returned overwritten values](suspended-server-reads-stale.md) | fixed |
+| K7, K22 | [A firewall that rejects took the whole cluster down](rejecting-firewall-took-the-cluster-down.md) | fixed |
+| K13 | [On full disks, a recovery that had to write files waited for room](recovery-waits-on-full-disks.md) | fixed |
+| K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | fixed |
+| K21 | [When most heirs crept, they kept their shards without a limit](creeping-heirs-kept-their-shards.md) | fixed |
+| K24 | [A coordinator that alone was slow was not replaced](slow-coordinator-was-not-replaced.md) | fixed |
+| K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed |
+| K29 | [Clients share a port and its threads with nodes](clients-share-a-port-with-nodes.md) | fixed |
+| K30 | [With Hadoop's default settings a lost rack stopped the whole cluster, and an open log could lose writes](hdfs-defaults-make-a-lost-rack-slow.md) | fixed |
+| K32 | [A small server took versions that it then refused to return](large-versions-refused.md) | fixed |
+| K35 | [A failed sync was forgotten at a restart](failed-sync-forgotten-at-a-restart.md) | fixed |
+| K36 | [Giving up a lost part of a log cost more than was lost](some-losses-cost-more-than-was-lost.md) | fixed |
+| K37 | [A forgotten vote could elect a leader that undid a change](forgotten-vote-elected-a-leader.md) | fixed |
+| K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md) | fixed |
+| K39 (the nodes' half) | [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed |
+| K40 | [Standbys that cannot reach their storage kept new clients out](starting-standbys-keep-new-clients-out.md) | fixed |
+| L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](client-hung-for-good.md) | fixed |
+| L2, L4, L5, L6 | [Requests waited out their whole timeout, though they could be answered or refused](requests-waited-out-their-timeout.md) | fixed |
+| L7 | [A running client stayed connected to a node that had been revoked](clients-stayed-with-a-revoked-node.md) | fixed |
+| O1, O2 | [Catalog members whose disks were mounted late deleted the catalog](late-mount-deleted-the-catalog.md) | fixed |
+| O3 | [One missing disk kept all of a machine's nodes down](one-missing-disk-kept-a-machine-down.md) | fixed |
+| O4 | [`import` stored a line that had been cut off](import-stores-a-line-that-was-cut-off.md) | fixed |
+| O5 | [A key that began with `-h` was taken for a call for help](key-taken-for-a-call-for-help.md) | fixed |
+| O6 | [After the JDK was updated, `machine down` stopped nothing](nodes-not-found-after-the-jdk-is-updated.md) | fixed |
+| O7, O8 | [Bad options were accepted, and stopped a node at its next start](bad-options-accepted-until-the-next-start.md) | fixed |
+| O9 | [`status` missed a catalog leader that was not in its list](status-misses-the-catalogs-leader.md) | fixed |
+| O10 | [The README's example printed the network's debugging log](example-prints-debug-logs.md) | fixed |
+| O11 | [`machine up` saved some bad options of the JVM](some-jvm-options-are-saved-unchecked.md) | fixed |
+| O12 | [Two machines swapped addresses, and their callers never found them again](connection-outlived-its-name.md) | fixed |
+| O13 | [The documented way to copy a table dropped its older versions and its timestamps](documented-copy-dropped-versions.md) | fixed |
+| O14 | [A coordinator that nobody could find kept the listed ones standing by](unlisted-coordinator-kept-the-listed-standing-by.md) | fixed |
+| O15 | [A relay went on carrying a client to the wrong server](tunnel-outlived-its-name.md) | fixed |
+| R1, X6 | [A stranger's handshakes took a node's processor and memory](strangers-handshakes-starved-nodes.md) | fixed |
+| R2, K33 | [One start on older data left it unreadable to both builds](one-start-spoiled-older-data.md) | fixed |
+| S1, K5 | [Reads that waited kept flushed memory tables alive, and the server ran out of heap](waiting-reads-fill-the-heap.md) | fixed |
+| S2, S4 | [A change with a condition spun and stopped its server, or could never be answered](condition-spins-or-never-fits.md) | fixed |
+| S3 | [A few slow gets stopped every other table](slow-gets-stop-other-tables.md) | fixed |
+| S5, K16 | [A wide row that was being written could not be read](busy-wide-row-unreadable.md) | fixed |
+| S6 | [A wide row could be returned with half of a change](wide-row-torn-by-a-seal.md) | fixed |
+| S7 | [One table's backlog of large reads held up other tables](large-reads-hold-up-other-tables.md) | fixed |
+| S8 | [A second reader made the first get half of a wide row](later-reader-tore-a-wide-row.md) | fixed |
+| S9, S10 | [A row that a slow condition had claimed could stay shut](claimed-row-never-freed.md) | fixed |
+| S11 | [A server that was suspended returned cells that had expired](suspended-server-has-an-old-time.md) | fixed |
+| S12 | [With no coordinator, a restart of the other server stopped tables with a limit on age](restarted-witness-confirmed-nothing.md) | fixed |
+| S14 | [A file that was damaged in one place was given up whole](damaged-file-is-given-up-whole.md) | fixed |
+| S15 | [Compactions made a wide row that was being written unreadable](compactions-made-a-wide-row-unreadable.md) | fixed |
+| S16 | [For a minute after a flush, a server's heirs still needed its old file of runs](flushed-runs-were-still-needed.md) | fixed |
+| S17 | [The flush of edits that were left in a dead log ended the server](flush-of-a-dead-log-ran-out-of-memory.md) | fixed |
+| S18 | [A flush did not replace a lost manifest](lost-manifest-was-not-written-again.md) | fixed |
+| S19 | [A read of a wide row went on long after its timeout](wide-read-outlasted-its-timeout.md) | fixed |
+| S20 | [Writes stopped when there had been no coordinator for long](writes-stop-without-a-coordinator.md) | fixed |
+| S21 | [A large write was passed by newer ones again and again](large-writes-were-passed-again-and-again.md) | fixed |
+| S30 (a fault of a benchmark) | [The server's benchmark replayed a log that had been trimmed](server-benchmark-replayed-a-trimmed-log.md) | fixed |
+| T2, K20 | [An overload outlasted its cause by more than 10 s](overload-outlasted-its-cause.md) | fixed |
+| T10 | [The file service's simulation killed the wrong client, and then never ended](simulation-killed-the-wrong-client.md) | fixed |
+| U1 | [A scan went on in another table of the same name](work-went-on-in-a-namesake.md) | fixed |
+| U4, U7 | [Files as people save them were misread](files-as-people-save-them.md) | fixed |
+| U8 | [A gateway took a misspelt family for an empty one](misspelt-family-read-as-empty.md) | fixed |
+| U9 | [One blocking call in a callback stopped requests for 70 s](blocking-call-in-a-callback.md) | fixed |
+| V1, V3 | [Slow syncs switched off the balancer, and a busy shard was not split](slow-syncs-switched-off-the-balancer.md) | fixed |
+| W1, W2, W3, A6 | [Operators were told that all was well](operators-were-told-that-all-was-well.md) | fixed |
+| X1 | [One ping halted any node](one-ping-halted-any-node.md) | fixed |
+| X2, X4 | [A silent caller kept others' requests out](silent-callers-kept-others-out.md) | fixed |
+| X3 | [A few small reads hung a gateway, long after their caller had left](regex-on-empty-values-hung-a-gateway.md) | fixed |
+| X5, and the part of K28 about open connections | [An expired certificate still got in](expired-certificates-got-in.md) | fixed |
+| X7, K14 | [Memory outside the heap had no budget](buffers-had-no-budget.md) | fixed |
+| X8 | [A client whose clock was far behind had its outcomes forgotten early](slow-clock-lost-its-outcomes.md) | fixed |
+| X9 | [Replacing the authority cut off every running client](new-authority-cut-off-clients.md) | fixed |
+| X10 | [Large writes left a server's log no network buffers](callers-buffers-starved-the-log.md) | fixed |
+| X11 | [A cut between all file nodes and the catalog stopped all writes](file-nodes-found-no-relay-to-the-catalog.md) | fixed |
+| X12 | [A caller that only announced requests starved others' large writes](announcements-starved-large-writes.md) | fixed |
+| X13 | [File nodes that restarted while cut off from the catalog found no relay](restarted-file-nodes-found-no-relay.md) | fixed |
+| none (a fault of a test) | [The simulated months failed by chance](months-test-failed-by-chance.md) | fixed |
+| none (a fault of the harness) | [A drill's pause waited for a process that was not its own](pause-waited-for-a-stranger.md) | fixed |
+| none (the end of the hunt's notes on the coordinator) | [One exception would have stopped the coordinator's tick for good](tick-stopped-for-good.md) | fixed |
+| none; one of the small points beside R3 | [A client's id came from an ordinary random source](clients-ids-could-repeat.md) | fixed |
+| none; one of the small points beside X3 | [Stored control characters reached the terminal](control-characters-reached-the-terminal.md) | fixed |
+|  | [Lowering a limit deleted cells with no question](lowered-limit-asked-nothing.md) | fixed |
+| none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |

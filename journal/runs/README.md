@@ -1,0 +1,62 @@
+# Runs
+
+These pages record measurements, checks and reviews as they were at the time, failures included. Each list goes roughly from the oldest to the newest. [The manual's benchmarks](../../docs/benchmarks.md) have the current figures.
+
+## Recoveries
+
+- [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
+- [Thirty servers, then 120, then 600](scale-steps.md)
+- [Five racks lost from a cluster with data at rest](age-lifetime.md)
+- [The failover table after the last round's fixes](failover-table-last-round.md)
+- [`twentieth` after the losses: no violation, and slower in two runs of three](twentieth-after-the-losses.md)
+- [`twentieth` with quick verdicts: half the blackout, all of it from detection](twentieth-with-quick-verdicts.md)
+- [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
+- [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
+
+## Requests
+
+- [Where the time of YCSB's reads and scans goes](ycsb-profile.md)
+- [What the last round's fixes cost](cost-of-the-fixes.md)
+- [Everyday requests: gets twice as fast, and batches 11% slower](requests-at-version-6.md)
+- [Everyday requests at version 7: gets double again, and are still behind HBase](requests-at-version-7.md)
+- [What a dashboard's reads cost](dashboards.md)
+
+## Independent checks of the promises
+
+- [The independent check of the promises](promise-check.md)
+- [The promises on separate machines](promise-separate-machines.md)
+- [The promises, checked again after recovery was made fast](promise-check-fast-recovery.md)
+- [The promises, checked again after the work on scale](promise-check-scale.md)
+- [The promises, checked again after the work on overload](promise-check-overload.md)
+- [The promises, checked again after the work on balancing and repair](promise-check-balancing.md)
+- [What Refloat promises, at 0c425d1a](promises-at-0c425d1a.md)
+- [The independent check of the promises, in the last round](promise-check-last-round.md)
+- [The promises, checked again after the work on losses](promise-check-after-the-losses.md)
+- [The promises, checked again at version 6](promise-check-version-6.md)
+- [The promises, checked again at version 7](promise-check-version-7.md)
+
+## Reviews, and hunts for bugs
+
+- [An independent review of the file service](storage-review.md)
+- [An independent review of the store](store-review.md)
+- [What chaos has found](chaos-findings.md)
+- [Months in virtual time, and what kept growing](age-simulated-months.md)
+- [An independent hunt for wrong answers, after the seven known faults were cured](independent-hunt-answers.md)
+- [An independent hunt for what ends a process](independent-hunt-memory.md)
+- [Were the checks weakened? A review of every changed test](review-of-changed-checks.md)
+- [The reviewers' own fixes, as a second reviewer attacked them](review-of-the-reviewers-fixes.md)
+- [The tests with one fixed seed, on other seeds](other-seeds.md)
+- [An independent test of plain use and the gateway](independent-test-of-plain-use.md)
+- [An independent test of the cluster's time](independent-test-of-time.md)
+- [An independent test of flush notes, logs' lengths, the upgrade and the catalog's size](independent-test-of-durability.md)
+- [Two long waits, traced](two-long-waits.md)
+- [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
+- [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
+
+## Where each stage of the work ended
+
+- [Earlier benchmarks](earlier-benchmarks.md)
+- [The closing runs](closing-runs.md)
+- [Where the work on losses left us](after-the-losses.md)
+- [Where quick verdicts, columns, snapshots and backups left us](after-quick-verdicts.md)
+- [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md)
