@@ -103,8 +103,10 @@ A lag is stored with the [horizons](../decisions/horizons.md), so it is inherite
 | Have shards refuse the alteration | It needs a second phase, since puts go on meanwhile. A lag of 11 s would bar a limit of a year for a year |
 | **Log it in the shard, and expire that much later** | Taken. Nobody can tell whose clock was right, so expiry is either late or early, and late loses nothing |
 
-We found three neighbours while building it:
+We found four neighbours while building it:
 
+- **A backup leaves its cluster's lines behind.** The source stamped two hours behind, was mended and backed up, and a sound cluster found those cells two hours old. So a restored table keeps the source's steps in its schema (`InheritedSteps`).
+  To let no cell age in a backup would need no clock at all, but would keep data for months past its limit after every restore of an old one.
 - **Raising the limit** ends the old one by the cluster's time, which would have taken the cell after all. So ended limits heed the lag too. No horizon covers what they hide, so there the lag reaches only its own rows, or a merge would bring cells back.
 - **A shard that is opening** may write files before it has read all lags. Those rewrites drop nothing for its age.
 - **Once the clocks are mended** the lag would count twice. A step back is therefore taken off it.
@@ -114,6 +116,8 @@ A limit that is raised after the mending, but before the true time has reached t
 
 Lags are logged from version 8 on. For earlier cells the operator's clock is the only one left to ask, so `AgeLimitCheck` stays.
 If that is wrong alike, they look like cells that are so much older. So does a backup that such an operator restores: every byte and every clock is as for a backup of that age. Both belong to the third row of the first table.
+A backup that is made while the source is still behind belongs to the second: it has every byte of a backup that is so much older. An operator whose clock is ahead of the source's proves nothing. To believe one fast clock would stop expiry in the restored table, and to refuse would leave no backup.
+In each case the backup stays whole, and `--max-age` gets its cells back.
 
 `LaggingWritersTest` has the cases.
 

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.InheritedSteps;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.Bounds;
@@ -13,7 +14,9 @@ import io.refloat.protocol.control.ClockOffset;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.StepsOfTime;
 import io.refloat.protocol.control.WitnessRequest;
+import io.refloat.protocol.table.SkippedTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Between clocks, anchors and the steps of the cluster's time, and their messages. */
@@ -143,6 +146,24 @@ public final class TimeWire {
         message.getShiftMicros(),
         message.getFormerList().stream()
             .map(line -> new TimeSteps.Line(line.getShiftMicros(), line.getLeftMicros()))
+            .toList());
+  }
+
+  public static List<SkippedTime> encodeInherited(InheritedSteps steps) {
+    return steps.all().stream()
+        .map(
+            it ->
+                SkippedTime.newBuilder()
+                    .setFromMicros(it.fromMicros())
+                    .setToMicros(it.toMicros())
+                    .build())
+        .toList();
+  }
+
+  public static InheritedSteps decodeInherited(List<SkippedTime> steps) {
+    return new InheritedSteps(
+        steps.stream()
+            .map(it -> new InheritedSteps.Skip(it.getFromMicros(), it.getToMicros()))
             .toList());
   }
 }

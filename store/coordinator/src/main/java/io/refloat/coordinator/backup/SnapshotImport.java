@@ -10,6 +10,8 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.SnapshotHead;
 import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.Transfer;
+import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.backup.BackupManifest;
 import io.refloat.protocol.snapshot.StoredSnapshotPart;
 import java.io.IOException;
@@ -63,13 +65,20 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
     return new AssignmentEpoch(Math.max(state.counters().epoch(), manifest.getLatestEpoch()) + 1);
   }
 
+  private static SnapshotHead headIn(ClusterState state, SnapshotHead head) {
+    return ClusterVersion.V8.isAfter(state.version().active())
+        ? head
+        : head.restoredAt(new ClusterInstant(state.time().micros(), state.time().steps()));
+  }
+
   private void record(SnapshotHead head, List<StoredSnapshotPart> parts, AssignmentEpoch epoch)
       throws InterruptedException {
     int next =
         context.onCore(
             (transaction, _) -> {
               if (transaction.state().snapshots().named(head.name()).isEmpty()) {
-                transaction.change(new ClusterChange.SnapshotBegun(head));
+                transaction.change(
+                    new ClusterChange.SnapshotBegun(headIn(transaction.state(), head)));
               }
               return transaction
                   .state()

@@ -14,6 +14,7 @@ import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.UnflushedWalRef;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
@@ -63,7 +64,8 @@ public final class StateWire {
             .setLastFamilyId(schema.lastFamilyId())
             .setName(schema.name())
             .setVersion(schema.version())
-            .setGranularity(schema.granularity());
+            .setGranularity(schema.granularity())
+            .addAllInheritedSteps(TimeWire.encodeInherited(schema.inherited()));
     for (FamilyDescriptor family : schema.families()) {
       var added =
           message
@@ -91,7 +93,8 @@ public final class StateWire {
         message.getVersion(),
         message.getFamiliesList().stream().map(StateWire::family).toList(),
         message.getLastFamilyId(),
-        message.getGranularity());
+        message.getGranularity(),
+        TimeWire.decodeInherited(message.getInheritedStepsList()));
   }
 
   private static FamilyDescriptor family(FamilySchema message) {

@@ -24,6 +24,7 @@ import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.Address;
 import io.refloat.storage.Locator;
 import java.util.List;
@@ -34,7 +35,10 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 13;
+  private static final int VERSION = 14;
+
+  /** Written until the cluster is at version 8. Its tables have inherited no steps of the time. */
+  private static final int BEFORE_V8 = 13;
 
   /** Written until the cluster is at version 7. It has no bulk loads. */
   private static final int BEFORE_V7 = 12;
@@ -80,7 +84,7 @@ final class ClusterImageFormat {
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
         .bytes(HistoryCodec.encode(image.history().withDetectionsOf(image.recoveries())))
-        .list(image.tables(), ClusterImageFormat::writeTable)
+        .list(image.tables(), (_, table) -> writeTable(out, table, version))
         .list(image.shardsByKey(), ClusterImageFormat::writeShard)
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
@@ -103,7 +107,10 @@ final class ClusterImageFormat {
     if (ClusterVersion.V6.isAfter(active)) {
       return BEFORE_V6;
     }
-    return ClusterVersion.V7.isAfter(active) ? BEFORE_V7 : VERSION;
+    if (ClusterVersion.V7.isAfter(active)) {
+      return BEFORE_V7;
+    }
+    return ClusterVersion.V8.isAfter(active) ? BEFORE_V8 : VERSION;
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -218,15 +225,19 @@ final class ClusterImageFormat {
         new RecoveryState.Times(in.number(), in.number(), in.number(), 0, false));
   }
 
-  private static void writeTable(StateEncoder out, TableState.Head table) {
+  private static void writeTable(StateEncoder out, TableState.Head table, int version) {
     TableDescriptor schema = table.schema();
     out.table(schema.table())
         .text(schema.name())
         .number(schema.version())
         .list(schema.families(), StateEncoder::family)
         .number(schema.lastFamilyId())
-        .granularity(schema.granularity())
-        .number(table.spreadVersion())
+        .granularity(schema.granularity());
+    if (version > BEFORE_V8) {
+      out.list(
+          schema.inherited().all(), (_, it) -> out.number(it.fromMicros()).number(it.toMicros()));
+    }
+    out.number(table.spreadVersion())
         .choice(table.stage(), TABLE_STAGES)
         .number(table.mapVersion())
         .number(table.firstShards());
@@ -240,7 +251,11 @@ final class ClusterImageFormat {
             in.number(),
             in.list(StateDecoder::family),
             in.integer(),
-            in.granularity(version > WITHOUT_GRANULARITY));
+            in.granularity(version > WITHOUT_GRANULARITY),
+            version > BEFORE_V8
+                ? new InheritedSteps(
+                    in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
+                : InheritedSteps.NONE);
     return new TableState.Head(
         schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
   }

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.InheritedSteps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,9 +50,9 @@ public record FamilyDescriptor(
     return former.stream().anyMatch(FormerLimitsDescriptor::isEnding);
   }
 
-  FamilyDescriptor withLimitsEndedAt(ClusterInstant moment) {
+  FamilyDescriptor withLimitsEndedAt(ClusterInstant moment, InheritedSteps inherited) {
     List<FormerLimitsDescriptor> ended =
-        former.stream().map(limits -> limits.endedAt(moment)).toList();
+        former.stream().map(limits -> limits.endedAt(moment, inherited)).toList();
     return new FamilyDescriptor(id, name, maxVersions, maxAgeMicros, stillNeeded(ended));
   }
 

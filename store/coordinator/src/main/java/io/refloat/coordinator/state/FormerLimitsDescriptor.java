@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.InheritedSteps;
 
 /**
  * A family's limits as they stood when they were raised. Servers go on applying them to the puts
@@ -19,8 +20,8 @@ public record FormerLimitsDescriptor(
   }
 
   /** What they kept is settled here, so that no later step of the time changes it. */
-  FormerLimitsDescriptor endedAt(ClusterInstant moment) {
-    long ended = Math.max(moment.oldestKept(maxAgeMicros) + maxAgeMicros, 1);
+  FormerLimitsDescriptor endedAt(ClusterInstant moment, InheritedSteps inherited) {
+    long ended = Math.max(inherited.oldestKept(moment.oldestKept(maxAgeMicros)) + maxAgeMicros, 1);
     return isEnding()
         ? new FormerLimitsDescriptor(version, maxVersions, maxAgeMicros, ended)
         : this;

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,20 @@ public record SnapshotHead(
     this(name, schema, range, takenAt, createdMicros, origin, clock, 0);
   }
 
+  /** That of a backup, as a cluster whose time is {@code now} takes it in. */
+  public SnapshotHead restoredAt(ClusterInstant now) {
+    TableDescriptor here = schema.inheriting(schema.inherited().carried(takenAt, now));
+    // The steps that the schema now has must not count twice if a limit is raised as of then.
+    TimeSteps all = takenAt.steps();
+    List<TimeSteps.Line> shared =
+        all.former().stream().filter(now.steps().former()::contains).toList();
+    var then =
+        new ClusterInstant(
+            Math.min(takenAt.micros(), now.micros()),
+            new TimeSteps(all.count(), all.shiftMicros(), shared));
+    return new SnapshotHead(name, here, range, then, createdMicros, origin, clock, expiresMicros);
+  }
+
   SnapshotHead expiringAt(long micros) {
     return new SnapshotHead(name, schema, range, takenAt, createdMicros, origin, clock, micros);
   }
@@ -76,7 +91,8 @@ public record SnapshotHead(
             schema.version(),
             schema.families(),
             schema.lastFamilyId(),
-            schema.granularity());
+            schema.granularity(),
+            schema.inherited());
     return maxAgeMicros
         .map(age -> same.altered(raisedTo(age), List.of()).spreadBy(takenAt))
         .orElse(same);

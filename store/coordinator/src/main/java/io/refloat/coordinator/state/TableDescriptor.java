@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.table.Granularity;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,15 +18,20 @@ public record TableDescriptor(
     long version,
     List<FamilyDescriptor> families,
     int lastFamilyId,
-    Granularity granularity) {
+    Granularity granularity,
+    InheritedSteps inherited) {
   public TableDescriptor {
     families = List.copyOf(families);
   }
 
   static TableDescriptor first(
       TableId table, String name, List<FamilyDescriptor> families, Granularity granularity) {
-    return new TableDescriptor(table, name, 0, List.of(), 0, granularity)
+    return new TableDescriptor(table, name, 0, List.of(), 0, granularity, InheritedSteps.NONE)
         .altered(families, List.of());
+  }
+
+  TableDescriptor inheriting(InheritedSteps steps) {
+    return new TableDescriptor(table, name, version, families, lastFamilyId, granularity, steps);
   }
 
   public boolean hasFamily(String family) {
@@ -50,7 +56,7 @@ public record TableDescriptor(
       byName.put(family.name(), old == null ? family.withId(++lastId) : old.withLimitsOf(family));
     }
     return new TableDescriptor(
-        table, name, version + 1, List.copyOf(byName.values()), lastId, granularity);
+        table, name, version + 1, List.copyOf(byName.values()), lastId, granularity, inherited);
   }
 
   /**
@@ -62,7 +68,8 @@ public record TableDescriptor(
       return this;
     }
     List<FamilyDescriptor> ended =
-        families.stream().map(it -> it.withLimitsEndedAt(moment)).toList();
-    return new TableDescriptor(table, name, version + 1, ended, lastFamilyId, granularity);
+        families.stream().map(it -> it.withLimitsEndedAt(moment, inherited)).toList();
+    return new TableDescriptor(
+        table, name, version + 1, ended, lastFamilyId, granularity, inherited);
   }
 }

@@ -2,6 +2,8 @@ package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.InheritedSteps;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.BequestOrBuilder;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.Open;
@@ -58,11 +60,14 @@ public final class ControlWire {
 
   /** A limit on age that is still being raised is taken to have ended at {@code now}. */
   static Schema decodeSchema(TableSchema table, ClusterInstant now) {
+    InheritedSteps inherited = TimeWire.decodeInherited(table.getInheritedStepsList());
     return new Schema(
         table.getId(),
         table.getName(),
         table.getLastFamilyId(),
-        table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList(),
+        table.getFamiliesList().stream()
+            .map(family -> decodeFamily(family, inherited, now))
+            .toList(),
         table.getGranularity() == Granularity.MILLIS);
   }
 
@@ -141,12 +146,14 @@ public final class ControlWire {
     return limits.getMaxAgeMicros() != 0 && limits.getEndedMicros() == 0;
   }
 
-  private static FamilySpec decodeFamily(FamilySchema family, ClusterInstant now) {
+  private static FamilySpec decodeFamily(
+      FamilySchema family, InheritedSteps inherited, ClusterInstant now) {
     var former = new ArrayList<FormerLimits>();
     for (FormerLimitsOrBuilder limits : family.getFormerList()) {
       long age = limits.getMaxAgeMicros();
       boolean ending = isEnding(limits);
-      long oldestKept = ending ? now.oldestKept(age) : limits.getEndedMicros() - age;
+      long oldestKept =
+          ending ? inherited.oldestKept(now.oldestKept(age)) : limits.getEndedMicros() - age;
       former.add(
           new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));
     }
@@ -155,6 +162,8 @@ public final class ControlWire {
         family.getName(),
         family.getMaxVersions(),
         family.getMaxAgeMicros(),
-        List.copyOf(former));
+        List.copyOf(former),
+        inherited,
+        List.of());
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.InheritedSteps;
 import java.util.List;
 
 /**
@@ -17,11 +18,12 @@ public record FamilySpec(
     int maxVersions,
     long maxAgeMicros,
     List<FormerLimits> former,
+    InheritedSteps inherited,
     List<WriterLag> lags) {
-  /** As the table has it. */
+  /** One that goes by its own cluster's time alone. */
   public FamilySpec(
       int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
-    this(id, name, maxVersions, maxAgeMicros, former, List.of());
+    this(id, name, maxVersions, maxAgeMicros, former, InheritedSteps.NONE, List.of());
   }
 
   /** A family whose limits have never been raised. */
@@ -43,7 +45,7 @@ public record FamilySpec(
    * to every put, and another server may end it earlier, so it counts as a present one.
    */
   public long oldestKept(ClusterInstant now) {
-    long present = maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
+    long present = maxAgeMicros <= 0 ? 0 : inherited.oldestKept(now.oldestKept(maxAgeMicros));
     long byCluster =
         former.isEmpty() || !former.getLast().ending()
             ? present
@@ -63,7 +65,7 @@ public record FamilySpec(
             .filter(
                 it -> it.family() == id && (maxAgeMicros > 0 || it.limitsVersion() <= lastRaised))
             .toList();
-    return new FamilySpec(id, name, maxVersions, maxAgeMicros, former, followed);
+    return new FamilySpec(id, name, maxVersions, maxAgeMicros, former, inherited, followed);
   }
 
   /**

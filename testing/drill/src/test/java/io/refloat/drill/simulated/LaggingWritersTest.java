@@ -163,6 +163,41 @@ class LaggingWritersTest {
     Simulation.run(1, it -> script.run(new Cluster(it, new Machines(it, 1), maxAge)));
   }
 
+  @Test
+  void aStepOfTheTimeAgesNoCellThatIsRestoredIntoAnotherCluster(@TempDir Path backups) {
+    run(
+        ofMinutes(10),
+        source -> {
+          source.cutPower(Duration.ZERO);
+          source.start(ofHours(-2), 0);
+          source.sleep(ofMinutes(2));
+          assertThat(source.errorOfANewTimestamp()).isLessThan(-7_000);
+          source.put("r");
+          source.setClocks(Duration.ZERO);
+          source.sleep(ofMinutes(2));
+          source
+              .machines
+              .client
+              .admin()
+              .run(OperationRequest.createBackup("t", "b", backups.toString()));
+        });
+    run(
+        Duration.ZERO,
+        target -> {
+          target.sleep(ofMinutes(5));
+          Admin operator = target.machines.client.admin();
+          operator.run(OperationRequest.dropTable("t"));
+          operator.run(OperationRequest.restoreBackup("b", backups.toString(), "t"));
+          operator.run(limit(ofMinutes(11)));
+          target.restartAfter(Duration.ZERO);
+
+          target.sleep(ofMinutes(7));
+          assertThat(target.machines.client.table("t").get("r")).isPresent();
+          target.sleep(ofMinutes(2));
+          assertThat(target.machines.client.table("t").get("r")).isEmpty();
+        });
+  }
+
   /** Returns an operator whose clock is as far ahead as those of the cluster. */
   private static Admin runAhead(Cluster cluster) throws InterruptedException {
     SimulatedNode desk = cluster.simulation.node("desk");

@@ -1,0 +1,52 @@
+package io.refloat.environment;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The {@linkplain TimeSteps steps} of the clusters from which a table was restored. They made no
+ * cell older there, and must not here.
+ *
+ * @param all the latest first
+ */
+public record InheritedSteps(List<Skip> all) {
+  public static final InheritedSteps NONE = new InheritedSteps(List.of());
+
+  /** The timestamps that one step passed over. */
+  public record Skip(long fromMicros, long toMicros) {}
+
+  public InheritedSteps {
+    all = List.copyOf(all);
+  }
+
+  /** The lowest timestamp that a limit keeps, given the one that it keeps in other tables. */
+  public long oldestKept(long elsewhere) {
+    long oldest = elsewhere;
+    for (int i = 0; i < all.size(); i++) {
+      Skip skip = all.get(i);
+      if (oldest < skip.toMicros()) {
+        oldest -= skip.toMicros() - skip.fromMicros();
+      }
+    }
+    return oldest;
+  }
+
+  /** Those of the table once it has been backed up at one time, and restored at the other. */
+  public InheritedSteps carried(ClusterInstant there, ClusterInstant here) {
+    // A backup cannot come from the future, so steps that led there are taken back.
+    TimeSteps steps = there.steps().after(Math.min(here.micros() - there.micros(), 0));
+    long running = there.micros() - there.steps().shiftMicros();
+    var skips = new ArrayList<Skip>();
+    long next = steps.shiftMicros();
+    for (int i = steps.former().size() - 1; i >= 0; i--) {
+      TimeSteps.Line line = steps.former().get(i);
+      if (!here.steps().former().contains(line)) {
+        long left = Math.min(line.leftMicros(), running);
+        skips.add(new Skip(left + line.shiftMicros(), left + next));
+      }
+      next = line.shiftMicros();
+    }
+    skips.addAll(all);
+    return new InheritedSteps(skips);
+  }
+}
