@@ -154,3 +154,33 @@ Whatever number of keepers is chosen, a fault that takes them all leaves the mac
 
 At first a fence gave a member only 100 ms, and an independent check lost an entry whose one keeper was 200 ms away. With no witness, every keeper now gets a call's time (3 s), as a third copy does.
 So a restart while a rack is still silent takes those 3 s longer, once for each coordinator. Beside one witness the wait is 1 s, and beside two 25 ms, since those must then have been restored with their memory. A keeper that is later counts as away.
+
+## A client that survives
+
+[A third reader](../runs/promise-check-version-7.md#the-cures-and-what-is-left) saw that the two histories differ in one more place. A client that outlives the power cut knows of the sixth entry, and was still given the older answer with no word.
+
+| option | verdict |
+|---|---|
+| Clients report lengths before the seal, as a standby does | Not built. After a power cut the catalog seals by itself, and clients cannot call it. A seal that waited for clients would hold up every recovery, and could never know that it had heard them all |
+| Each request shows the heir its client's last edit in that shard | Not built. A shard would have to remember where every earlier owner ended, through splits and merges, and every request would grow |
+| A client's report takes the shards offline for everybody | Not built. Its word cannot be checked, so any reader could stop any table. The seal is final by then, so it would save no write |
+| **The client compares, reports, and refuses its own requests** | Chosen. No write and no recovery waits for anything more |
+
+From version 8 every reply names its server's incarnation, and how far that log is acknowledged. Replies to reads do too, so a client that has only *seen* the write is covered. The client keeps the highest (`Receipts`).
+The coordinator records where each fence ended, in the record that reassigns the shards, and sends new ends with all news of a map (`ReceiptChecker`). So a client knows of a short fence before it knows the heir.
+It then fails its requests for the tables that it used on that server, and reports the log each second. `refloat lost list` shows it, and after `refloat lost abandon` the client goes on.
+
+We looked for neighbouring cases:
+
+- A server that restarts at its old address may get its old shards, and answer before the map has come. The first answer of a new incarnation therefore waits for one call to the coordinator, unless the old one's end is known, as it nearly always is.
+- A dead server's reply can arrive after the news of its fence. The client keeps the ends, and compares then too.
+- The coordinator can change before a client hears, so the ends are in its snapshots. It keeps the last 4,096.
+- An independent reader of the first draft found two more. A deposed coordinator can fence a log that has been deleted, and tell of an end of 0, so a client only withholds answers until the active one has confirmed the shortfall.
+  And a short procedure log would have used a fence's number twice, so each term begins its own range.
+- The *procedure* log can be the short one, so that a completed truncation or bulk load is undone. A client shows each new coordinator the last operation that it saw completed. Later records cannot survive without earlier ones, so that one speaks for all.
+  This call goes out as soon as the client hears of the new coordinator. Only restarted servers' answers wait for it, or every takeover would cost such clients a turn of the busy core.
+
+`StoreOnOldDisksTest` rolls every disk back, under a writer, a reader and an operator. With the comparison taken out, each got the older answer.
+
+The write itself is still lost: the client has not kept its bytes, and if it had, putting them back after other writes would be another wrong answer.
+A client that never saw the write cannot tell its answers from those of the first history. And if every client that saw it has ended, the argument above holds for every machine.

@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
+import io.refloat.client.routing.Receipts;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
@@ -69,13 +70,16 @@ public final class Admin {
   private final Executor callbacks;
   private final AgeLimitCheck ageLimits;
   private final Duration timeout;
+  private final Receipts receipts;
 
   Admin(
       ActiveCoordinator coordinator,
       Environment environment,
       Executor callbacks,
       Duration timeout,
+      Receipts receipts,
       AgeLimitCheck ageLimits) {
+    this.receipts = receipts;
     this.ageLimits = ageLimits;
     this.callbacks = callbacks;
     this.coordinator = coordinator;
@@ -90,7 +94,7 @@ public final class Admin {
    */
   public Admin trustingClusterTime() {
     var none = new AgeLimitCheck(environment, Long.MAX_VALUE);
-    return new Admin(coordinator, environment, callbacks, timeout, none);
+    return new Admin(coordinator, environment, callbacks, timeout, receipts, none);
   }
 
   /**
@@ -171,9 +175,15 @@ public final class Admin {
   }
 
   private Operation fetch(long id, Duration wait) {
-    return ask(
-        AdminGrpc.getGetOperationMethod(),
-        GetOperationRequest.newBuilder().setId(id).setWaitMillis((int) wait.toMillis()).build());
+    Operation operation =
+        ask(
+            AdminGrpc.getGetOperationMethod(),
+            GetOperationRequest.newBuilder()
+                .setId(id)
+                .setWaitMillis((int) wait.toMillis())
+                .build());
+    receipts.saw(operation);
+    return operation;
   }
 
   public static boolean hasEnded(Operation operation) {

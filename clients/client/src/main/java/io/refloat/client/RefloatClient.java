@@ -44,7 +44,9 @@ public final class RefloatClient implements AutoCloseable {
     this.callbacks = new CallbackThreads(environment);
     this.rows = router.transport();
     var ageLimits = new AgeLimitCheck(environment, ClockLimits.MOST_SKEW_MICROS);
-    this.admin = new Admin(coordinator, environment, callbacks, options.timeout(), ageLimits);
+    this.admin =
+        new Admin(
+            coordinator, environment, callbacks, options.timeout(), router.receipts(), ageLimits);
   }
 
   private RefloatClient(RefloatClient shared, RowTransport rows) {

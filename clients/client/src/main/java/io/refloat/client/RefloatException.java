@@ -46,7 +46,7 @@ public class RefloatException extends RuntimeException {
     ABORTED,
     /** The role in this client's certificate does not allow it. */
     PERMISSION_DENIED,
-    /** A bug. */
+    /** A bug, or the cluster has lost what this client saw acknowledged. */
     INTERNAL
   }
 
@@ -191,6 +191,7 @@ public class RefloatException extends RuntimeException {
       case STORAGE_FULL -> Code.STORAGE_FULL;
       case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
+      case WRITES_LOST -> Code.INTERNAL;
       case DENIED -> Code.PERMISSION_DENIED;
       case CLOSED, FAMILY_DROPPED, AUTHOR_BEHIND -> Code.ABORTED;
     };

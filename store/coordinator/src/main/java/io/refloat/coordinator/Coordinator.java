@@ -248,6 +248,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getWatchMapsMethod(), (to, ask) -> to.maps.watchMany(ask));
+    add(routes, AdminGrpc.getCheckReceiptsMethod(), (to, ask) -> to.receipts.check(ask));
     add(routes, ClientClocksGrpc.getCompareMethod(), (to, ask) -> to.time.compare(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));

@@ -27,6 +27,7 @@ import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.recovery.WalFencer;
 import io.refloat.coordinator.state.ClusterChange;
@@ -76,6 +77,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final AdminService admin;
   final StagingService staging;
   final MapService maps;
+  final ReceiptChecker receipts;
   final VersionSurvey versions;
   final CheckService checks;
   final InspectionService inspection;
@@ -121,7 +123,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
-    deadLogs = new WalFencer(term, assignments.reassigner(), loads);
+    receipts = new ReceiptChecker(term);
+    deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
     checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
     admin =
@@ -129,7 +132,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term.engine(), term.storage(), loads, detector, balancer, checks, versions);
     staging = new StagingService(term.engine());
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
-    maps = new MapService(term.engine(), term.environment(), time::isAlone);
+    maps = new MapService(term.engine(), term.environment(), time::isAlone, receipts);
     assignments.reassigner().onReassigned(maps::reassigned);
   }
 
@@ -143,6 +146,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     }
     ClusterState state = transaction.state();
     time.begin(state);
+    receipts.begin(state);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.unsettled().forEach(this::touched);

@@ -18,6 +18,9 @@ public interface View<S> {
   /** A procedure that is live, or that ended recently enough to be remembered. */
   Optional<ProcedureStatus> procedure(ProcedureId id);
 
+  /** Whether any procedure has had that id, even one that is forgotten. */
+  boolean wasIssued(ProcedureId id);
+
   /**
    * The procedure that was submitted with {@code token}, if that is still remembered. It may be so
    * for longer than the procedure's outcome.

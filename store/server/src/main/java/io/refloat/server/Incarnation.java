@@ -154,6 +154,8 @@ final class Incarnation {
             lifetime);
     desk =
         new DataService.Desk(
+            number,
+            host.log(),
             shards,
             new WriteHandler(shards, host, upkeep, lease, number),
             new ReadHandler(shards, lease),

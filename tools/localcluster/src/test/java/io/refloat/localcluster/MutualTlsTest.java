@@ -281,7 +281,7 @@ class MutualTlsTest {
           "GetOperation",
           "ListOperations" ->
           MONITOR;
-      case "WatchMap", "WatchMaps", "Read", "Scan" -> READ_ONLY;
+      case "WatchMap", "WatchMaps", "CheckReceipts", "Read", "Scan" -> READ_ONLY;
       case "Write" -> READ_WRITE;
       case "GetOverview" -> MONITOR;
       case "FindShards", "ListShardSizes" -> READ_ONLY;

@@ -23,6 +23,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/ListOperations", MONITOR),
           entry("refloat.admin.Admin/WatchMap", READ_ONLY),
           entry("refloat.admin.Admin/WatchMaps", READ_ONLY),
+          entry("refloat.admin.Admin/CheckReceipts", READ_ONLY),
           entry("refloat.admin.Admin/Submit", ADMIN),
           entry("refloat.admin.Admin/Cancel", ADMIN),
           entry("refloat.admin.Admin/Check", ADMIN),

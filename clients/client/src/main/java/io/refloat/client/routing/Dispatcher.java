@@ -46,6 +46,7 @@ final class Dispatcher {
   private final Listener listener;
   private final ServerClockReadings clocks;
   private final ClockComparisons comparisons;
+  private final Receipts receipts;
 
   Dispatcher(
       Network network,
@@ -53,7 +54,9 @@ final class Dispatcher {
       CombiningLock turns,
       ServerBatchers links,
       ClockComparisons comparisons,
+      Receipts receipts,
       Listener listener) {
+    this.receipts = receipts;
     this.comparisons = comparisons;
     this.network = network;
     this.environment = environment;
@@ -86,6 +89,7 @@ final class Dispatcher {
   CompletableFuture<RequestKind.Reply> sendUnlisted(RequestKind.Batch batch) {
     RequestKind kind = batch.attempts().get(0).request.kind;
     return Network.withoutThrowing(() -> kind.send(network, batch, clocks))
+        .thenCompose(reply -> receipts.check(batch.server(), batch.attempts(), reply))
         .thenApply(
             reply -> {
               takeNews(batch.server(), reply.progress());
@@ -104,7 +108,9 @@ final class Dispatcher {
    * lane's next batch from deeper in the same stack, and so on through the whole backlog.
    */
   private void listen(SentCall sent, Supplier<CompletableFuture<RequestKind.Reply>> call) {
-    CompletableFuture<RequestKind.Reply> part = Network.withoutThrowing(call);
+    CompletableFuture<RequestKind.Reply> part =
+        Network.withoutThrowing(call)
+            .thenCompose(it -> receipts.check(sent.call.link().server, sent.call.attempts(), it));
     Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
     if (part.isDone()) {
       environment.after(Duration.ZERO, listen);

@@ -42,13 +42,19 @@ final class MapWatches {
   private final ActiveCoordinator coordinator;
   private final Environment environment;
   private final ClockComparisons clocks;
+  private final Receipts receipts;
 
   // Guarded by this, as are the sessions. Nothing is sent or completed while it is held.
   private @Nullable Session session;
   private int loneCalls;
   private long sessionsFromNanos;
 
-  MapWatches(ActiveCoordinator coordinator, Environment environment, ClockComparisons clocks) {
+  MapWatches(
+      ActiveCoordinator coordinator,
+      Environment environment,
+      ClockComparisons clocks,
+      Receipts receipts) {
+    this.receipts = receipts;
     this.clocks = clocks;
     this.coordinator = coordinator;
     this.environment = environment;
@@ -82,15 +88,17 @@ final class MapWatches {
     synchronized (this) {
       loneCalls++;
     }
-    WatchMapRequest request = watch.request().toBuilder().setWaitMillis(WAIT_MILLIS).build();
+    var request = watch.request().toBuilder().setWaitMillis(WAIT_MILLIS);
+    receipts.putFencesKnown(request::setFencesKnown);
     coordinator
-        .call(AdminGrpc.getWatchMapMethod(), request, TIMEOUT)
+        .call(AdminGrpc.getWatchMapMethod(), request.build(), TIMEOUT)
         .whenComplete(
             (reply, failure) -> {
               synchronized (this) {
                 loneCalls--;
               }
               if (failure == null) {
+                receipts.heard(reply.getLogEnds());
                 showClockIf(reply.getIsAlone());
                 watch.reply().complete(reply);
               } else {
@@ -158,6 +166,7 @@ final class MapWatches {
         }
         calls++;
         var request = WatchMapsRequest.newBuilder().setSession(id).setOpens(!isOpen);
+        receipts.putFencesKnown(request::setFencesKnown);
         while (!unsent.isEmpty() && request.getWatchesCount() < WATCHES_PER_CALL) {
           Watch watch = unsent.remove();
           sent.put(++lastNumber, watch);
@@ -168,6 +177,7 @@ final class MapWatches {
     }
 
     private void heard(WatchMapsReply reply) {
+      receipts.heard(reply.getLogEnds());
       showClockIf(reply.getIsAlone());
       synchronized (MapWatches.this) {
         delivering++;

@@ -20,6 +20,7 @@ public final class RequestFailure extends CompletionException {
     STORAGE_FULL,
     OVERLOADED,
     FORGOTTEN,
+    WRITES_LOST,
     DENIED,
     CLOSED
   }

@@ -44,6 +44,7 @@ public final class Router implements AutoCloseable {
   private final ActiveCoordinator coordinator;
   private final MapWatches watches;
   private final ClockComparisons clocks;
+  private final Receipts receipts;
   private final Dispatcher dispatcher;
   private final DirectReads directReads;
   private final Environment environment;
@@ -72,14 +73,19 @@ public final class Router implements AutoCloseable {
     this.coordinator = coordinator;
     this.outstanding = new OutstandingRequests(environment);
     this.clocks = new ClockComparisons(coordinator, network, environment, outstanding.clientId());
-    this.watches = new MapWatches(coordinator, environment, clocks);
+    this.receipts = new Receipts(coordinator, environment);
+    this.watches = new MapWatches(coordinator, environment, clocks, receipts);
     this.dispatcher =
-        new Dispatcher(network, environment, turns, links, clocks, new CallListener());
+        new Dispatcher(network, environment, turns, links, clocks, receipts, new CallListener());
     this.directReads = new DirectReads(new DirectBooks(), environment, TICK);
     this.environment = environment;
     this.timeout = timeout;
     this.windowNanos = timeout.toNanos() / OverloadDetector.WINDOWS_PER_TIMEOUT;
     this.maxOutstandingBytes = maxOutstandingBytes;
+  }
+
+  public Receipts receipts() {
+    return receipts;
   }
 
   public RowTransport transport() {
@@ -93,6 +99,7 @@ public final class Router implements AutoCloseable {
           closed = true;
           directReads.close();
           clocks.close();
+          receipts.close();
           for (Request each = outstanding.oldest(); each != null; each = outstanding.oldest()) {
             giveUp(each, Reason.CLOSED, "the client was closed");
           }
@@ -205,6 +212,11 @@ public final class Router implements AutoCloseable {
   }
 
   private void attempt(Request request, ShardRoute route, long now) {
+    String loss = receipts.lossIn(request.table);
+    if (loss != null) {
+      giveUp(request, Reason.WRITES_LOST, loss);
+      return;
+    }
     if (request.pin != null && !request.pin.allows(route.tableId)) {
       request.attempt = null;
       request.lastTrouble = "no coordinator said where the table is";

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.FencedWalState;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,10 +47,11 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
   /** The losses from which some shard of the image suffers. */
   record Findings(ClusterImage image, List<Loss> losses) {}
 
-  /** Only what storage knows to be lost, which takes one call if that is nothing. */
+  /** Only what storage or a client knows to be lost, which takes no image if that is nothing. */
   ListLossesReply glance() {
     List<LostData> lost = listLost();
     return lost.isEmpty()
+            && term.engine().transact(it -> it.state().history()).join().openLosses().isEmpty()
         ? ListLossesReply.getDefaultInstance()
         : LossReport.of(findingsIn(image(), lost, Set.of(), _ -> false));
   }
@@ -73,7 +76,15 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
       }
     }
     term.storage().acceptLoss(salvaged);
-    return losses;
+    return term.engine()
+        .transact(
+            transaction -> {
+              losses.stream()
+                  .filter(it -> it.kind() == Loss.Kind.LOG)
+                  .forEach(it -> ReceiptChecker.accept(transaction, it.path()));
+              return losses;
+            })
+        .join();
   }
 
   private List<Loss> among(Set<String> paths) {
@@ -150,13 +161,15 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
     var lost = new LinkedHashMap<String, List<Entries>>();
     listed.forEach(data -> lost.put(data.path().name(), data.entries()));
     unlisted.forEach(path -> lost.put(path, List.of(Entries.ALL)));
+    var losses = new ArrayList<>(felt(image, lossesIn(image, lost, lacksLastSpan)).toList());
+    var cutShort = new TreeSet<>(image.history().openLosses());
+    losses.forEach(it -> cutShort.remove(it.path()));
+    listed.stream()
+        .filter(it -> !it.cutOff().isEmpty())
+        .forEach(it -> cutShort.add(it.path().name()));
     // Their shards have gone on without those entries, and nothing records which shards they were.
-    Stream<Loss> cutShort =
-        listed.stream()
-            .filter(data -> !data.cutOff().isEmpty())
-            .map(data -> new Loss(Loss.Kind.LOG, data.path().name(), IncarnationId.NONE));
-    return new Findings(
-        image, Stream.concat(felt(image, lossesIn(image, lost, lacksLastSpan)), cutShort).toList());
+    cutShort.forEach(path -> losses.add(new Loss(Loss.Kind.LOG, path, IncarnationId.NONE)));
+    return new Findings(image, losses);
   }
 
   private List<Loss> lossesIn(

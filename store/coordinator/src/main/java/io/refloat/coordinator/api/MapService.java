@@ -3,12 +3,14 @@ package io.refloat.coordinator.api;
 import com.google.common.primitives.Ints;
 import io.refloat.coordinator.assignment.Reassignment;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.shardmap.ShardMapPublisher;
 import io.refloat.coordinator.shardmap.WatchSessions;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import io.refloat.protocol.admin.LogEnds;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsReply;
@@ -27,6 +29,7 @@ public final class MapService {
 
   private final ShardMapPublisher publisher;
   private final WatchSessions sessions;
+  private final ReceiptChecker receipts;
 
   /** Even an idle client makes these calls, so their replies say when its clock is needed. */
   private final BooleanSupplier isAlone;
@@ -34,7 +37,9 @@ public final class MapService {
   public MapService(
       Engine<ClusterState, ClusterChange, Effect> engine,
       Environment environment,
-      BooleanSupplier isAlone) {
+      BooleanSupplier isAlone,
+      ReceiptChecker receipts) {
+    this.receipts = receipts;
     this.isAlone = isAlone;
     publisher = new ShardMapPublisher(engine, environment);
     sessions =
@@ -58,7 +63,10 @@ public final class MapService {
         .thenApply(
             reply -> {
               publisher.sent(reply.getAnswersMap().values());
-              return isAlone.getAsBoolean() ? reply.toBuilder().setIsAlone(true).build() : reply;
+              return reply.toBuilder()
+                  .setIsAlone(isAlone.getAsBoolean())
+                  .setLogEnds(logEnds(request.hasFencesKnown(), request.getFencesKnown()))
+                  .build();
             });
   }
 
@@ -67,6 +75,15 @@ public final class MapService {
     return publisher
         .answer(request, AdminService.waitOf(request.getWaitMillis()))
         .thenApply(
-            reply -> isAlone.getAsBoolean() ? reply.toBuilder().setIsAlone(true).build() : reply);
+            reply ->
+                reply.toBuilder()
+                    .setIsAlone(isAlone.getAsBoolean())
+                    .setLogEnds(logEnds(request.hasFencesKnown(), request.getFencesKnown()))
+                    .build());
+  }
+
+  /** A client that has had no map yet has been answered by no server, and needs none of them. */
+  private LogEnds logEnds(boolean hasHadAMap, long fencesKnown) {
+    return receipts.endsAfter(hasHadAMap ? fencesKnown : Long.MAX_VALUE);
   }
 }

@@ -133,7 +133,7 @@ final class ClusterImageFormat {
         clusterVersion,
         servers,
         recoveries.stream().map(history::addDetectionTo).toList(),
-        new ClusterHistory(List.of(), history.silences(), history.coordinators()),
+        history.withDetectionsOf(List.of()),
         in.list(_ -> readTable(in, version)),
         in.list(_ -> readShard(in, version)),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()

@@ -3,6 +3,8 @@ package io.refloat.coordinator.format;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterHistory.Detection;
+import io.refloat.coordinator.state.ClusterHistory.FencedEnd;
+import io.refloat.coordinator.state.ClusterHistory.ReportedLoss;
 import io.refloat.coordinator.state.ClusterHistory.SeenCoordinator;
 import io.refloat.coordinator.state.ClusterHistory.Silence;
 import io.refloat.coordinator.state.IncarnationId;
@@ -37,6 +39,16 @@ final class HistoryCodec {
           .setAddress(it.address())
           .setSeenMillis(it.seen().toMillis());
     }
+    for (FencedEnd it : history.fencedEnds()) {
+      stored
+          .addFencedEndsBuilder()
+          .setNumber(it.number())
+          .setIncarnation(it.server().value())
+          .setEnd(it.end());
+    }
+    for (ReportedLoss it : history.losses()) {
+      stored.addLossesBuilder().setPath(it.path()).setAccepted(it.accepted());
+    }
     return stored.build().toByteArray();
   }
 
@@ -46,7 +58,11 @@ final class HistoryCodec {
       return new ClusterHistory(
           stored.getDetectionsList().stream().map(HistoryCodec::detection).toList(),
           stored.getSilencesList().stream().map(HistoryCodec::silence).toList(),
-          stored.getCoordinatorsList().stream().map(HistoryCodec::coordinator).toList());
+          stored.getCoordinatorsList().stream().map(HistoryCodec::coordinator).toList(),
+          stored.getFencedEndsList().stream().map(HistoryCodec::fencedEnd).toList(),
+          stored.getLossesList().stream()
+              .map(it -> new ReportedLoss(it.getPath(), it.getAccepted()))
+              .toList());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("the cluster's history is malformed", e);
     }
@@ -55,6 +71,10 @@ final class HistoryCodec {
   private static Detection detection(StoredHistory.Detection it) {
     return new Detection(
         new IncarnationId(it.getIncarnation()), it.getMicros(), it.getStartKnown());
+  }
+
+  private static FencedEnd fencedEnd(StoredHistory.FencedEnd it) {
+    return new FencedEnd(it.getNumber(), new IncarnationId(it.getIncarnation()), it.getEnd());
   }
 
   private static Silence silence(StoredHistory.Silence it) {

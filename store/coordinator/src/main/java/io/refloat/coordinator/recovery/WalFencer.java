@@ -39,11 +39,13 @@ public final class WalFencer {
   private final Term term;
   private final Reassigner reassigner;
   private final ReportedLoads loads;
+  private final ReceiptChecker receipts;
   private final Set<IncarnationId> fencing = new HashSet<>();
   private final Map<IncarnationId, String> troubles = new ConcurrentHashMap<>();
   private final Set<Effect.SalvageLog> salvaging = ConcurrentHashMap.newKeySet();
 
-  public WalFencer(Term term, Reassigner reassigner, ReportedLoads loads) {
+  public WalFencer(Term term, Reassigner reassigner, ReportedLoads loads, ReceiptChecker receipts) {
+    this.receipts = receipts;
     this.term = term;
     this.reassigner = reassigner;
     this.loads = loads;
@@ -164,6 +166,9 @@ public final class WalFencer {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       FencedLog fenced) {
+    if (needsFence(transaction, server) && holdsWantedEdits(transaction.state(), server)) {
+      receipts.fenced(transaction, server, fenced.end());
+    }
     Consumer<Transaction<ClusterState, ClusterChange, Effect>> inTurn =
         it -> fenced(it, server, fenced);
     if (FlushNoteReader.isNeeded(fenced, server, transaction.state())) {

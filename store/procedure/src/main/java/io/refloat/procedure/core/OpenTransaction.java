@@ -116,6 +116,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
+  public boolean wasIssued(ProcedureId id) {
+    return id.value() < ledger.nextId().value();
+  }
+
+  @Override
   public Optional<ProcedureId> submitted(Token token) {
     return ledger.submitted(token);
   }

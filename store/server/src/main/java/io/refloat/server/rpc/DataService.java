@@ -27,6 +27,7 @@ import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.server.rpc.PendingCall.Tickets;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.wal.StorageClockCheck;
+import io.refloat.server.wal.WriteAheadLog;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -56,7 +57,12 @@ public final class DataService {
 
   /** What one incarnation offers to clients. */
   public record Desk(
-      HostedShards shards, WriteHandler writes, ReadHandler reads, StorageClockCheck clocks) {
+      long incarnation,
+      WriteAheadLog log,
+      HostedShards shards,
+      WriteHandler writes,
+      ReadHandler reads,
+      StorageClockCheck clocks) {
     long tableOf(long shardId) {
       HostedShard hosted = shards.find(new HostedShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
@@ -188,7 +194,10 @@ public final class DataService {
     var reply = new TrackedReply<R>();
     var terms =
         new PendingCall.Terms<>(
-            tickets, () -> loadOf(table), scheduler::areReadsWaitingForMemory, end);
+            tickets,
+            () -> withReceipt(loadOf(table), desk),
+            scheduler::areReadsWaitingForMemory,
+            end);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();
@@ -200,6 +209,13 @@ public final class DataService {
     var runner = new CallRunner<>(operations, call, scheduler, environment);
     runner.startWith(CallContext.onceTimeIsChecked(desk, checks, tickets != null));
     return reply;
+  }
+
+  /** No answer rests on an edit past this end, so its client can tell if a fence falls short. */
+  private Progress.Builder withReceipt(Progress.Builder progress, Desk desk) {
+    return version.allows(ClusterVersion.V8)
+        ? progress.setIncarnation(desk.incarnation()).setLogEnd(desk.log().editsEnd())
+        : progress;
   }
 
   private Progress.Builder loadOf(long table) {

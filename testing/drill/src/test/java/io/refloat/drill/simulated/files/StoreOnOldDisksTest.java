@@ -13,6 +13,7 @@ import io.refloat.client.RowChange;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.simulation.Simulation;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,11 +65,100 @@ class StoreOnOldDisksTest {
         });
   }
 
-  /** Starts everything again but the node with the third copy, which it returns. */
-  private static FileNodeHost cutPowerAndEmptyTwoCopies(StoreOnFileService store, SegmentId segment)
-      throws IOException {
-    List<FileNodeHost> holders = holdersOf(store, segment);
-    assertThat(holders).hasSize(3);
+  /** No disk knows of the second write, so only the clients can tell. Owners differ by seed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void clientsThatSawALostWriteReportItAndGetNoOlderAnswer(long seed) {
+    withATable(
+        seed,
+        (simulation, store, writer) -> {
+          RefloatClient reader = store.connect(ClientOptions.DEFAULT);
+          assertThat(reader.table("t").get("old")).isPresent();
+          simulation.driver().sleep(SECOND);
+
+          saveDisks(store);
+          writer.table("t").write(RowChange.of("new").put("f", "q", "x"));
+          assertThat(reader.table("t").get("new")).isPresent();
+          cutPowerAndRollDisksBack(store);
+
+          for (RefloatClient client : List.of(writer, reader)) {
+            assertThatThrownBy(() -> client.table("t").get("new"))
+                .hasMessageContaining("the cluster has lost writes");
+          }
+          for (String coordinator : StoreOnFileService.COORDINATOR_RACKS) {
+            store.kill(coordinator);
+            store.restart(coordinator);
+          }
+          abandonTheOnlyLoss(simulation, writer, StorageLayout.SERVER_LOGS);
+          assertThat(writer.table("t").get("new")).isEmpty();
+          assertThat(reader.table("t").get("old")).isPresent();
+        });
+  }
+
+  @Test
+  void aClientThatSawALostOperationReportsIt() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          saveDisks(store);
+          client.admin().run(OperationRequest.truncateTable("t"));
+          cutPowerAndRollDisksBack(store);
+
+          assertThatThrownBy(() -> client.table("t").get("old"))
+              .hasMessageContaining("the cluster has lost an operation");
+          abandonTheOnlyLoss(simulation, client, "operations/");
+          assertThat(client.table("t").get("old")).isPresent();
+        });
+  }
+
+  private interface Scenario {
+    void run(Simulation simulation, StoreOnFileService store, RefloatClient client)
+        throws IOException, InterruptedException;
+  }
+
+  private void withATable(long seed, Scenario scenario) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            client
+                .admin()
+                .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            client.table("t").write(RowChange.of("old").put("f", "q", "x"));
+            simulation.driver().sleep(SECOND);
+            scenario.run(simulation, store, client);
+          }
+        });
+  }
+
+  private static void abandonTheOnlyLoss(Simulation simulation, RefloatClient client, String prefix)
+      throws InterruptedException {
+    List<String> lost =
+        client.admin().losses(false).getFirstList().stream().map(LostFile::getPath).toList();
+    assertThat(lost).singleElement().asString().startsWith(prefix);
+    client.admin().run(OperationRequest.abandonLost(lost));
+    simulation.driver().sleep(SECOND.multipliedBy(2));
+    assertThat(client.admin().losses(true).getTotal()).isZero();
+  }
+
+  private static void saveDisks(StoreOnFileService store) throws IOException {
+    for (FileNodeHost node : store.files().fileNodes) {
+      node.files().save();
+    }
+  }
+
+  private static void cutPowerAndRollDisksBack(StoreOnFileService store) throws IOException {
+    List<String> racks = killEverything(store);
+    for (FileNodeHost node : store.files().fileNodes) {
+      node.files().rollBack();
+    }
+    racks.forEach(store::restart);
+  }
+
+  /** Returns the racks. */
+  private static List<String> killEverything(StoreOnFileService store) throws IOException {
     var racks = new ArrayList<>(StoreOnFileService.COORDINATOR_RACKS);
     IntStream.rangeClosed(1, StoreOnFileService.RACKS)
         .mapToObj(StoreOnFileService::rack)
@@ -75,6 +166,15 @@ class StoreOnOldDisksTest {
     for (String rack : racks) {
       store.kill(rack);
     }
+    return racks;
+  }
+
+  /** Starts everything again but the node with the third copy, which it returns. */
+  private static FileNodeHost cutPowerAndEmptyTwoCopies(StoreOnFileService store, SegmentId segment)
+      throws IOException {
+    List<FileNodeHost> holders = holdersOf(store, segment);
+    assertThat(holders).hasSize(3);
+    List<String> racks = killEverything(store);
     for (FileNodeHost node : holders.subList(0, 2)) {
       Files.write(node.pathOf(segment), new byte[0]);
     }

@@ -1,0 +1,147 @@
+package io.refloat.coordinator.recovery;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterHistory;
+import io.refloat.coordinator.state.ClusterHistory.FencedEnd;
+import io.refloat.coordinator.state.ClusterHistory.ReportedLoss;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Transaction;
+import io.refloat.procedure.View;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.CheckReceiptsReply;
+import io.refloat.protocol.admin.CheckReceiptsRequest;
+import io.refloat.protocol.admin.LogEnds;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells clients where logs were fenced, and records it when one has seen more acknowledged. That
+ * takes several disks that went back in time:
+ * journal/bugs/two-old-disks-look-like-a-shorter-log.md. A client's word is only reported. If it
+ * kept shards offline, any reader could stop the cluster.
+ */
+public final class ReceiptChecker {
+  private static final Logger log = LoggerFactory.getLogger(ReceiptChecker.class);
+
+  /** Bounds what a hostile client can have recorded. A true report is repeated until it fits. */
+  private static final int MOST_OPEN_LOSSES = 1024;
+
+  private final Term term;
+
+  /** Ahead of the state, as news of heirs is. */
+  private volatile ClusterHistory fences = ClusterHistory.NONE;
+
+  /** A later fence could have another number under the next coordinator. */
+  private volatile long lastDurable;
+
+  public ReceiptChecker(Term term) {
+    this.term = term;
+  }
+
+  public void begin(ClusterState state) {
+    fences = state.history();
+    lastDurable = lastNumber();
+  }
+
+  /** Must come before any shard of that server is given to an heir. */
+  void fenced(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      long end) {
+    if (isActiveIn(transaction.state())) {
+      // Each term skips some, since a client may know of a record that old disks have lost.
+      long number = Math.max(lastNumber() + 1, term.engine().generation() << Integer.SIZE);
+      ClusterHistory news = ClusterHistory.of(new FencedEnd(number, server, end));
+      fences = fences.with(news);
+      transaction.change(new ClusterChange.HistoryRecorded(news));
+      transaction.send(new Effect.Start(() -> lastDurable = number));
+    }
+  }
+
+  /** For any thread. */
+  public LogEnds endsAfter(long known) {
+    var reply =
+        LogEnds.newBuilder().setFencesKnown(lastDurable).setGeneration(term.engine().generation());
+    for (FencedEnd it : fences.fencedEnds().reversed()) {
+      if (it.number() <= known) {
+        break;
+      }
+      reply.addIncarnations(it.server().value()).addEnds(it.end());
+    }
+    return reply.build();
+  }
+
+  public CompletableFuture<CheckReceiptsReply> check(CheckReceiptsRequest request) {
+    return term.engine().transact(transaction -> check(transaction, request));
+  }
+
+  private CheckReceiptsReply check(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, CheckReceiptsRequest request) {
+    var reply = CheckReceiptsReply.newBuilder().setLogEnds(endsAfter(request.getFencesKnown()));
+    for (FencedEnd fence : fences.fencedEnds()) {
+      long server = fence.server().value();
+      if (request.getSeenEndsOrDefault(server, 0) > fence.end()
+          && report(transaction, StorageLayout.serverLog(server))) {
+        reply.addLostLogs(server);
+      }
+    }
+    return reply
+        .setOperationLost(
+            lacksOperation(transaction, request)
+                && report(transaction, "operations/" + request.getOperation()))
+        .build();
+  }
+
+  private long lastNumber() {
+    return fences.fencedEnds().isEmpty() ? 0 : fences.fencedEnds().getLast().number();
+  }
+
+  /** Lets the clients that have missed this log or operation go on, now or when they find out. */
+  public static void accept(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
+    if (isActiveIn(transaction.state())) {
+      transaction.change(
+          new ClusterChange.HistoryRecorded(ClusterHistory.of(new ReportedLoss(path, true))));
+    }
+  }
+
+  /** Whether its id is unused or another's, or it may not complete. A forgotten one passes. */
+  private static boolean lacksOperation(View<ClusterState> view, CheckReceiptsRequest request) {
+    if (request.getOperation() <= 0) {
+      return false;
+    }
+    var id = new ProcedureId(request.getOperation());
+    return view.procedure(id)
+        .map(it -> it.submittedMicros() != request.getOperationSubmittedMicros() || !it.committed())
+        .orElseGet(() -> !view.wasIssued(id));
+  }
+
+  /** Returns whether the loss is still to be accepted. */
+  private static boolean report(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, String path) {
+    ClusterHistory history = transaction.state().history();
+    if (!isActiveIn(transaction.state())
+        || history.losses().contains(new ReportedLoss(path, true))) {
+      return false;
+    }
+    var loss = new ReportedLoss(path, false);
+    if (!history.losses().contains(loss) && history.openLosses().size() < MOST_OPEN_LOSSES) {
+      log.error(
+          "A client saw more of {} acknowledged than shared storage has kept. Its requests fail"
+              + " until that is given up with 'refloat lost abandon'",
+          path);
+      transaction.change(new ClusterChange.HistoryRecorded(ClusterHistory.of(loss)));
+    }
+    return true;
+  }
+
+  private static boolean isActiveIn(ClusterState state) {
+    return !ClusterVersion.V8.isAfter(state.version().active());
+  }
+}
