@@ -64,14 +64,35 @@ An independent reader then found a third. A table with no limit on age went on a
 Where storage shows clocks, nothing is now stamped until the clock is confirmed (`WokenHostTest`). On HDFS the write waits for an append to succeed, and the witnesses are given up only if they are silent after that too.
 The price is that such tables refuse a write that needs a timestamp while the file nodes' clocks leave the time undecided, which a coordinator's cold start ends within 15 s.
 
+## A host that holds all who are asked
+
+A server asked its log's file nodes, or two witnesses. In a cluster of one rack, one host could hold them all, and they then woke 45 s behind and agreed. An independent reader pointed out that it could ask every machine.
+Looking for neighbours, we found two more. A read showed a cell that had expired during the stop. And with many racks, a host with two machines confirmed itself after 100 ms if its network came back late.
+
+Now one rule covers writes, bulk loads and reads that need the time (`HostStopCheck`). A clock of another rack must have agreed since the request came. Otherwise every known machine is asked, and all but one must be heard, or two must be ahead, which are then followed.
+One may stay unheard, since it would outvote nobody (case 3 below). So one dead machine holds nothing up. If more are silent, the write waits for an append, which shows that its network is up, and gives them 2 s more. They are then given up until they answer.
+
+| option for a cluster of one rack | each round costs | verdict |
+|---|---|---|
+| The log's three file nodes | 3 calls | The bug |
+| A majority of the machines | Half of the next row | A host may hold the majority, and two that ran on are enough to tell |
+| Every server, coordinator and file node | A second round trip, and a call to each, shared by the requests that have gathered | **Taken.** Clusters of several racks, as the manual asks for, and those of one machine pay nothing |
+
+The cure made `BystandersTest` fail at its seed, with 255 ms. A read had waited for an append, and then 100 ms for a witness in the lost zone, though the other had agreed. That wait was old, and other random draws had hidden it. A witness of another rack now decides alone, as a file node does.
+
+Tests: `OneRackTest`, and `WokenHostTest.soTheyAreIfTheHostHoldsTheWholeRack`.
+
 ## What is left
 
 Each case needs a hypervisor that hides the stop, and stops the client too.
 
 1. **No monotonic clock ran on.** Every process then sees exactly what it sees when all wall clocks jump: the same monotonic readings, the same messages, the same step of the wall clock. One run needs the step at once, and the other forbids it.
    Timestamps are behind for a minute, and nothing expires early. Test: `AnchoredClocksTest.soDoesAVirtualMachineThatWasStoppedWithItsClient`, which is expected to fail.
-2. **On HDFS, storage answers but no clock that ran on does.** The server then sees what it sees when all those machines have died. A table with a limit on age is refused, unless a second stopped machine agrees with it. Other tables must be served within 60 s, so they go by the server's own clock.
+2. **Storage answers but no clock that ran on does.** That takes HDFS, or a log whose copies are all on the stopped host. The server then sees what it sees when all those machines have died. A table with a limit on age is refused, unless a second stopped machine agrees with it. Other tables must be served within 60 s, so they go by the server's own clock.
    A longer wait would only move this case. They do not wait again until a witness has answered, which is tried every heartbeat.
 3. **Only one machine's clock ran on.** Against two that agree, it looks just as one that has leapt, until a wall clock bears it out.
 
-A server asks its log's file nodes, or on HDFS two witnesses, and not the whole cluster. If there is a second rack, one of them is in it. A cluster of one rack tells us nothing of its hosts, and one host may then hold all that are asked, as it may hold all three copies of a log.
+A server can ask only the machines that it knows, with a server, a coordinator or a file node. Catalog members keep no time. While no coordinator answers, it learns of no new server.
+One that is silent for 2 s after an append has succeeded counts as dead, as in case 2, and is asked again every second.
+
+All this takes the racks as they are named. Machines that share a host fail together, and so belong in one rack. If they are given two, nothing shows that, and they may also hold all three copies of a log.

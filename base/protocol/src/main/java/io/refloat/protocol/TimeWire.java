@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Between clocks, anchors and the steps of the cluster's time, and their messages. */
 public final class TimeWire {
+  private static final String IN = " in ";
+
   private TimeWire() {}
 
   /**
@@ -28,7 +30,13 @@ public final class TimeWire {
    * racks stand for different machines, as those of a local cluster do.
    */
   public static String machine(String host, String rack) {
-    return host + " in " + rack;
+    return host + IN + rack;
+  }
+
+  /** The rack in a name that {@link #machine} gave. Empty for any other name. */
+  public static String rackOf(String machine) {
+    int at = machine.indexOf(IN);
+    return at < 0 ? "" : machine.substring(at + IN.length());
   }
 
   /** Asks a server or coordinator for its clocks. The reading is named by the address. */

@@ -100,7 +100,13 @@ public final class StorageServer implements AutoCloseable {
     var silence = new SilenceFeed();
     var calls =
         new WitnessCalls(
-            network, settings.coordinators(), storage, silence, environment, settings.timeouts());
+            network,
+            settings.identity().machine(),
+            settings.coordinators(),
+            storage,
+            silence,
+            environment,
+            settings.timeouts());
     return new StorageServer(
         new ProcessContext(
             settings,

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 final class WitnessChoice {
   private static final int IN_OTHER_RACKS = 4;
 
-  /** And one for each that other racks lack: it takes two to outvote a host that was stopped. */
+  /** If other racks have too few machines, all of its own count: any might share its host. */
   private static final int IN_ITS_RACK = 2;
 
   private static final int ON_ITS_MACHINE = 2;
@@ -61,11 +61,19 @@ final class WitnessChoice {
 
   private List<String> choose(ServerState server) {
     List<ServerState> chosen = inOtherRacks(server);
-    repeatedMachinesLast(neighbours(server)).stream()
-        .filter(it -> !it.address().host().equals(server.address().host()))
-        .limit(IN_ITS_RACK + IN_OTHER_RACKS - chosen.size())
+    List<ServerState> near =
+        repeatedMachinesLast(neighbours(server)).stream()
+            .filter(it -> !it.address().host().equals(server.address().host()))
+            .toList();
+    int wanted = IN_ITS_RACK + IN_OTHER_RACKS - chosen.size();
+    near.stream()
+        .limit(machinesOf(chosen) < 2 ? Math.max(wanted, machinesOf(near)) : wanted)
         .forEach(chosen::add);
     return repeatedMachinesLast(chosen).stream().map(it -> it.address().toString()).toList();
+  }
+
+  private static long machinesOf(List<ServerState> servers) {
+    return servers.stream().map(ServerClocks::machineOf).distinct().count();
   }
 
   /** Two servers of one machine share a clock, and so outvote nobody. */

@@ -54,7 +54,11 @@ public final class TimeChecks {
      * Storage can be reached but shows no clock, and no witness answers. That may last, so a table
      * with no limit on age goes on.
      */
-    ALONE
+    ALONE;
+
+    static Verdict of(boolean isConfirmed) {
+      return isConfirmed ? CONFIRMED : UNKNOWN;
+    }
   }
 
   private final ServerClock clock;
@@ -81,11 +85,14 @@ public final class TimeChecks {
 
   public Check ofRead(boolean limitsAge) {
     if (!limitsAge) {
-      return beforeRead(NO);
+      return new Check(NO, () -> true, () -> YES);
     }
     LocalClock.State arrived = clock.anchored().now();
     if (!witnesses.isSettled(arrived)) {
-      return beforeRead(witnesses.confirm());
+      CompletableFuture<Boolean> hasTime = witnesses.confirm();
+      CompletableFuture<LocalClock.State> began = hasTime.thenApply(_ -> clock.anchored().now());
+      return new Check(
+          began.thenCompose(_ -> hasTime), () -> true, () -> wasRight(arrived, began.join()));
     }
     CompletableFuture<Boolean> beside =
         witnesses.hearsStorage(arrived) ? null : witnesses.confirm();
@@ -96,12 +103,15 @@ public final class TimeChecks {
           CompletableFuture<Boolean> agreed =
               witnesses.hasStorageAgreedSince(arrived) ? YES : beside;
           return (agreed != null ? agreed : witnesses.confirm())
-              .thenApply(yes -> yes && timeLostSince(arrived) <= limits.agreement());
+              .thenCompose(yes -> yes ? wasRight(arrived, arrived) : NO);
         });
   }
 
-  private static Check beforeRead(CompletableFuture<Boolean> hasTime) {
-    return new Check(hasTime, () -> true, () -> YES);
+  /** By now storage has confirmed the read, so the network is up. */
+  private CompletableFuture<Boolean> wasRight(LocalClock.State arrived, LocalClock.State began) {
+    return witnesses
+        .confirmBeyondTheHost(arrived.monotonic(), () -> YES)
+        .thenApply(yes -> yes && timeLostSince(began) <= limits.agreement());
   }
 
   /** Even a table with no limit on age needs timestamps. */
@@ -113,7 +123,7 @@ public final class TimeChecks {
    * For the one timestamp of a bulk load's file. A load needs a coordinator, so it is never alone.
    */
   public Check ofLoadedFile() {
-    return by(askWitnesses());
+    return by(witnesses.monotonicMicros(), askWitnesses(), () -> YES);
   }
 
   /**
@@ -128,15 +138,28 @@ public final class TimeChecks {
       return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
     }
     return by(
+        witnesses.monotonicMicros(),
         log.clocksAgree()
             .thenCompose(
                 agree ->
                     agree && witnesses.isSettled(clock.anchored().now())
                         ? completedFuture(Verdict.CONFIRMED)
-                        : askWitnesses(limitsAge, request, log)));
+                        : askWitnesses(limitsAge, request, log)),
+        log::awaitAppend);
   }
 
-  private Check by(CompletableFuture<Verdict> verdict) {
+  private Check by(
+      long arrivedMicros,
+      CompletableFuture<Verdict> ofAFew,
+      Supplier<CompletableFuture<?>> reachesStorage) {
+    CompletableFuture<Verdict> verdict =
+        ofAFew.thenCompose(
+            it ->
+                it == Verdict.CONFIRMED
+                    ? witnesses
+                        .confirmBeyondTheHost(arrivedMicros, reachesStorage)
+                        .thenApply(Verdict::of)
+                    : ofAFew);
     return new Check(
         verdict.thenApply(it -> it == Verdict.CONFIRMED && !clock.isExpiryOverdue()),
         () -> verdict.join() != Verdict.UNKNOWN && clock.mayStamp(clock.anchored().now()),
@@ -144,7 +167,7 @@ public final class TimeChecks {
   }
 
   private CompletableFuture<Verdict> askWitnesses() {
-    return witnesses.confirmClock().thenApply(yes -> yes ? Verdict.CONFIRMED : Verdict.UNKNOWN);
+    return witnesses.confirmClock().thenApply(Verdict::of);
   }
 
   private CompletableFuture<Verdict> askWitnesses(
@@ -189,6 +212,6 @@ public final class TimeChecks {
     LocalClock.State now = clock.anchored().now();
     return now.offset() == null || then.offset() == null
         ? 0
-        : now.offset().least() - then.offset().least() + then.missed();
+        : now.offset().least() - then.offset().least();
   }
 }

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.Peers;
@@ -18,7 +19,9 @@ import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.SharedStorage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +33,8 @@ public final class WitnessCalls {
   private static final int ASKED_AT_FIRST = 2;
 
   private final Network network;
+  private final String machine;
+  private final String rack;
   private final List<Address> coordinators;
   private final SharedStorage storage;
   private final Environment environment;
@@ -39,16 +44,22 @@ public final class WitnessCalls {
   /** Those whose last answer was late, or none. They are not among the first that are asked. */
   private final Set<String> slow = ConcurrentHashMap.newKeySet();
 
+  /** As their answers name them. */
+  private final Map<String, String> machinesOfNodes = new ConcurrentHashMap<>();
+
   private volatile ClusterTime told = ClusterTime.getDefaultInstance();
 
   public WitnessCalls(
       Network network,
+      String machine,
       List<Address> coordinators,
       SharedStorage storage,
       SilenceFeed silence,
       Environment environment,
       Timeouts timeouts) {
     this.network = network;
+    this.machine = machine;
+    rack = TimeWire.rackOf(machine);
     this.coordinators = coordinators;
     this.storage = storage;
     this.environment = environment;
@@ -88,6 +99,50 @@ public final class WitnessCalls {
     return calls;
   }
 
+  boolean isInAnotherRack(String otherMachine) {
+    String other = TimeWire.rackOf(otherMachine);
+    return !other.isEmpty() && !other.equals(rack);
+  }
+
+  /** Those that {@link #askEveryMachine} asks, and whose clocks can be compared with this one. */
+  Set<String> otherMachines(List<Anchor> anchors) {
+    var machines = new HashSet<String>();
+    told.getWitnessesList().forEach(it -> machines.add(machineOf(it)));
+    coordinators.forEach(it -> machines.add(machineOf(it.toString())));
+    machines.addAll(machinesOfStorage(anchors));
+    machines.remove(machine);
+    return machines;
+  }
+
+  List<CompletableFuture<ClockReading>> askEveryMachine(List<Anchor> anchors, Set<String> but) {
+    int ofStorage = asksAllOfStorage(anchors) ? Integer.MAX_VALUE : ClockLimits.STORAGE_NODES_ASKED;
+    var calls = new ArrayList<>(storage.readClocks(ofStorage));
+    told.getWitnessesList().stream()
+        .filter(it -> !but.contains(machineOf(it)))
+        .forEach(it -> calls.add(askServer(it)));
+    coordinators.stream()
+        .filter(it -> !but.contains(machineOf(it.toString())))
+        .forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    return calls;
+  }
+
+  /** The few file nodes that are always anchored would show another rack, if there were one. */
+  boolean asksAllOfStorage(List<Anchor> anchors) {
+    List<String> machines = machinesOfStorage(anchors);
+    return !told.getOnlyMachine()
+        && machines.size() >= ClockLimits.STORAGE_NODES_ASKED
+        && machines.stream().noneMatch(this::isInAnotherRack);
+  }
+
+  private static List<String> machinesOfStorage(List<Anchor> anchors) {
+    return anchors.stream().filter(Anchor::isStorage).map(Anchor::machine).toList();
+  }
+
+  private String machineOf(String node) {
+    String named = machinesOfNodes.get(node);
+    return named != null ? named : TimeWire.machine(Address.parse(node).host(), rack);
+  }
+
   private CompletableFuture<ClockReading> askBriefly(String server) {
     CompletableFuture<ClockReading> call = askServer(server).copy();
     Environment.Alarm late = environment.after(timeouts.lag(), () -> call.cancel(false));
@@ -117,6 +172,11 @@ public final class WitnessCalls {
       // It counts as silent, as it would after the wait.
       return CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
     }
-    return TimeWire.ask(network, node, method, environment, timeouts.clockSkew());
+    return TimeWire.ask(network, node, method, environment, timeouts.clockSkew())
+        .thenApply(
+            reading -> {
+              machinesOfNodes.put(reading.node(), reading.machine());
+              return reading;
+            });
   }
 }

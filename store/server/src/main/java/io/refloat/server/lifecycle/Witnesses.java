@@ -12,6 +12,7 @@ import io.refloat.environment.clock.ClockPoll;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.Peers;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +43,13 @@ public final class Witnesses implements AutoCloseable {
   private final Timeouts timeouts;
   private final ClockLimits limits;
   private final RecentAgreements recent;
+  private final HostStopCheck hostStop;
   private final Metrics.Timer roundTimes;
   private final LongAdder waits = new LongAdder();
 
   // These are on the monotonic clock.
   private final AtomicLong storageAgreedAt = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicLong anotherRackAgreedAt = new AtomicLong(Long.MIN_VALUE);
   private volatile long agreedAt;
   private volatile long laterClockHeardAt = Long.MIN_VALUE;
   private volatile long allAskedAt = Long.MIN_VALUE;
@@ -68,6 +72,7 @@ public final class Witnesses implements AutoCloseable {
     this.timeouts = timeouts;
     limits = ClockLimits.of(timeouts);
     recent = new RecentAgreements(limits);
+    hostStop = new HostStopCheck(this, calls, anchored, environment, timeouts);
     agreedAt = anchored.now().monotonic();
     wallLeadAskedAbout = wallLead();
     environment
@@ -98,6 +103,7 @@ public final class Witnesses implements AutoCloseable {
     if (now.isAnchored() && (!isAgreed || hasHeardALaterClock())) {
       environment.start("compare-clocks", this::begin);
     }
+    hostStop.refresh();
   }
 
   /** Takes in the coordinator's answer to a call that was sent at {@code sentMicros}. */
@@ -135,6 +141,7 @@ public final class Witnesses implements AutoCloseable {
     }
     if (agrees) {
       storageAgreedAt.accumulateAndGet(reading.asked().least(), Math::max);
+      noteAgreement(reading);
     }
     return agrees;
   }
@@ -187,19 +194,47 @@ public final class Witnesses implements AutoCloseable {
     return round;
   }
 
+  /** For a clock that has been confirmed since a request arrived: see {@link HostStopCheck}. */
+  CompletableFuture<Boolean> confirmBeyondTheHost(
+      long arrivedMicros, Supplier<CompletableFuture<?>> reachesStorage) {
+    return hasAnotherRackAgreedSince(arrivedMicros)
+            || clock.isOnlyMachine()
+            || !anchored.now().isAnchored()
+        ? completedFuture(true)
+        : hostStop.run(reachesStorage);
+  }
+
+  /** This process's monotonic clock, which takes no lock. */
+  long monotonicMicros() {
+    return ProcessClocks.monotonicMicros(environment);
+  }
+
+  boolean hasAnotherRackAgreedSince(long micros) {
+    return anotherRackAgreedAt.get() >= micros;
+  }
+
+  boolean isAhead(ClockReading reading) {
+    return anchored.leadOf(reading).filter(it -> it.least() > limits.agreement()).isPresent();
+  }
+
+  /** Corrects the clock if these answers show it wrong. False if they decide nothing. */
+  boolean decideBy(LocalClock.State asked, List<ClockReading> readings) {
+    return take(asked, readings, anchored.decide(readings, asked.monotonic(), calls.peers(), true));
+  }
+
   @Override
   public void close() {
     closed = true;
   }
 
   /** Takes in a clock that came with an answer to something else. True if it confirms this one. */
-  private boolean overhear(ClockReading reading) {
+  boolean overhear(ClockReading reading) {
     LocalClock.State now = anchored.now();
     anchored.note(reading);
-    if (anchored.leadOf(reading).filter(it -> it.least() > limits.agreement()).isPresent()) {
+    if (isAhead(reading)) {
       laterClockHeardAt = now.monotonic();
     }
-    return take(now, anchored.confirm(List.of(reading), reading.asked().least()));
+    return take(now, List.of(reading), anchored.confirm(List.of(reading), reading.asked().least()));
   }
 
   private boolean hasHeardALaterClock() {
@@ -239,8 +274,22 @@ public final class Witnesses implements AutoCloseable {
     if (hasHeardALaterClock()) {
       return askAll();
     }
-    return poll(now, calls.askAFew(), it -> anchored.confirm(it, now.monotonic()))
-        .thenCompose(agree -> agree ? completedFuture(true) : askAll());
+    return askAFew(now).thenCompose(agree -> agree ? completedFuture(true) : askAll());
+  }
+
+  /** One of another rack decides alone, so the loss of the other's rack holds nobody up. */
+  private CompletableFuture<Boolean> askAFew(LocalClock.State now) {
+    List<CompletableFuture<ClockReading>> few = calls.askAFew();
+    CompletableFuture<Boolean> agree = poll(now, few, it -> anchored.confirm(it, now.monotonic()));
+    for (CompletableFuture<ClockReading> call : few) {
+      call.thenAccept(
+          it -> {
+            if (calls.isInAnotherRack(it.machine()) && overhear(it)) {
+              agree.complete(true);
+            }
+          });
+    }
+    return agree;
   }
 
   private CompletableFuture<Boolean> askAll() {
@@ -264,17 +313,32 @@ public final class Witnesses implements AutoCloseable {
       LocalClock.State asked,
       List<CompletableFuture<ClockReading>> questions,
       Function<List<ClockReading>, Optional<Bounds>> decide) {
-    return new ClockPoll(anchored::note, readings -> take(asked, decide.apply(readings)))
+    return new ClockPoll(anchored::note, readings -> take(asked, readings, decide.apply(readings)))
         .run(questions, environment, timeouts)
         .thenApply(ClockPoll.Result::isDecided);
   }
 
-  private boolean take(LocalClock.State asked, Optional<Bounds> decided) {
+  private boolean take(
+      LocalClock.State asked, List<ClockReading> readings, Optional<Bounds> decided) {
     if (decided.isPresent()) {
       clock.confirm(asked.steps().coldStarts(), decided.get());
       areGivenUp = false;
+      readings.stream().filter(this::agrees).forEach(this::noteAgreement);
     }
     return decided.isPresent();
+  }
+
+  private boolean agrees(ClockReading reading) {
+    return anchored
+        .leadOf(reading)
+        .filter(it -> it.isNear(Bounds.exactly(0), limits.agreement()))
+        .isPresent();
+  }
+
+  private void noteAgreement(ClockReading reading) {
+    if (calls.isInAnotherRack(reading.machine())) {
+      anotherRackAgreedAt.accumulateAndGet(reading.asked().least(), Math::max);
+    }
   }
 
   private long wallLead() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.refloat.environment.Environment;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.Lifetime;
+import io.refloat.server.lifecycle.SharedRounds;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

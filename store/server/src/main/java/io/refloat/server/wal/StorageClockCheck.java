@@ -3,6 +3,7 @@ package io.refloat.server.wal;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockReading;
+import io.refloat.server.lifecycle.SharedRounds;
 import io.refloat.server.lifecycle.TimeChecks;
 import io.refloat.storage.NodeClock;
 import java.time.Duration;

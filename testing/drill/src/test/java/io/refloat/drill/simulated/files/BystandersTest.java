@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 class BystandersTest {
   @TempDir Path scratch;
 
-  /** A server that happens to ask a witness in that rack for the time still waits 100 ms for it. */
   @Test
   void mostRacksHardlyNoticeTheLossOfOneWithBothLeaders() {
     RackedCluster.run(

@@ -1,4 +1,4 @@
-package io.refloat.server.wal;
+package io.refloat.server.lifecycle;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * Answers each caller by a question that was put after its call began. One round is under way at a
  * time, and all who come meanwhile share the next. They are answered in the order of their calls.
  */
-final class SharedRounds {
+public final class SharedRounds {
   private final Supplier<CompletableFuture<Boolean>> question;
   private final Executor afterTurn;
   private final Executor pace;
@@ -20,19 +20,20 @@ final class SharedRounds {
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
   /** The question must neither block nor fail. */
-  SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn) {
+  public SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn) {
     this(question, afterTurn, Runnable::run);
   }
 
   /** The same, with a {@code pace} that may put each round off, so that more callers share it. */
-  SharedRounds(Supplier<CompletableFuture<Boolean>> question, Executor afterTurn, Executor pace) {
+  public SharedRounds(
+      Supplier<CompletableFuture<Boolean>> question, Executor afterTurn, Executor pace) {
     this.question = question;
     this.afterTurn = afterTurn;
     this.pace = pace;
   }
 
   /** Never blocks. */
-  CompletableFuture<Boolean> join() {
+  public CompletableFuture<Boolean> join() {
     var answer = new CompletableFuture<Boolean>();
     synchronized (this) {
       waiting.add(answer);
