@@ -91,13 +91,13 @@ The price is lateness, as after any step. Cells live longer by the gain until th
 
 ## Clocks that are shown in passing
 
-[The next reader](../runs/promise-check-version-7.md#the-cures-and-what-is-left) saw that older clients never call `Compare`, though their writes carry clocks. Nor does a script's client live long enough to show a rate. `WritersClocks` now gives these to the same rule:
+[The next reader](../runs/promise-check-version-7.md#the-cures-and-what-is-left) saw that older clients never call `Compare`, though their writes carry clocks. Nor does a script's client live long enough to show a rate. These now go before the same rule (`ClockGain.compareInPassing`):
 
 | who | its clock |
 |---|---|
 | A writer of any release, the first included | A change's stamp, less its remaining timeout. That is the client's monotonic clock as it sends, however long the change has queued there |
 | Clients that live for one call | Their machine's wall clock, in each one's first write or comparison |
-| A gateway's callers | Their wall clock, which the gateway passes on with their writes |
+| A gateway's callers | The wall clock in each call, which the gateway shows to lone nodes, for each host and each connection |
 
 Nothing is brought back, so these bound the offset from one side only, and a delay looks like a gain. Four rules keep that from putting expiry off.
 A quarter of a second of delay is allowed for. A larger gap counts only if the gain goes on, within as long again as the silence before it, so that a writer of rare bursts is heard. What follows a gap bears out at most eight times itself. And a wall clock that is set back begins afresh.
@@ -106,6 +106,7 @@ A reader then found that a lead which falls and rises was counted each time, as 
 | option | why not |
 |---|---|
 | Only the wall clock of a write, as the reader proposed | The first release sends none, and it may be set from the faulty machine |
+| All of a gateway's callers as one clock, taken from their writes | Built first. A caller on the faulty host made a sound one look set back at each write, and ten sound ones within 4.5 s made cells last a third longer |
 | Take the arrival for exact | By reasoning, each slow message would count and each quick one lower the mark again, so jitter would add up |
 | Bound the other side by the last write that the client has finished | It lags by a whole pause between writes |
 

@@ -119,6 +119,14 @@ public final class RefloatClient implements AutoCloseable {
     return new RefloatClient(this, transport);
   }
 
+  /**
+   * For a proxy: passes on a caller's wall clock to the nodes that hear no other machine's, so that
+   * cells age no faster than it runs. Each clock needs a number of its own. Never blocks.
+   */
+  public void showCallersClock(long caller, long wallMicros) {
+    router.showCallersClock(caller, wallMicros);
+  }
+
   /** Tables, shards and operations. */
   public Admin admin() {
     return admin;

@@ -40,7 +40,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     var options = ClientOptions.DEFAULT.withMaxOutstandingBytes(settings.memoryBytes());
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
-    var calls = new CallDispatcher(settings.memoryBytes(), environment);
+    var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
     addData(calls, client, names, network.version(), environment);
     var tables = new TableAdminHandlers(client.admin(), names);
     addAdmin(calls, tables);

@@ -97,7 +97,7 @@ final class SimulatedGateways {
     var names = new ResourceNames(Optional.empty());
     var writes = new WriteHandlers(client, names, node.network().version(), node);
     var tables = new TableAdminHandlers(client.admin(), names);
-    var calls = new CallDispatcher(memoryBytes, node);
+    var calls = new CallDispatcher(client, memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
     calls.addStreaming(

@@ -39,12 +39,7 @@ public final class ClockGain {
     public enum Kind {
       CLIENT_AT_SENDING,
       CLIENT_AT_ADMISSION,
-      WALL_OF_MACHINE,
-      WALL_BEHIND_GATEWAY;
-
-      boolean isWall() {
-        return this == WALL_OF_MACHINE || this == WALL_BEHIND_GATEWAY;
-      }
+      WALL_OF_MACHINE
     }
   }
 
@@ -105,13 +100,14 @@ public final class ClockGain {
    * @return whether that clock is new here
    */
   public synchronized boolean compareInPassing(Source source, long micros, boolean isAlone) {
-    if (!source.kind().isWall() && clients.containsKey(source.id())) {
+    boolean isWall = source.kind() == Source.Kind.WALL_OF_MACHINE;
+    if (!isWall && clients.containsKey(source.id())) {
       return false;
     }
     look();
     Client known = inPassing.get(source);
     if (known != null) {
-      boolean wasSetBack = source.kind().isWall() && micros < known.shown - limits.skew();
+      boolean wasSetBack = isWall && micros < known.shown - limits.skew();
       if (elapsed - known.heardAt < limits.period() || (micros <= known.shown && !wasSetBack)) {
         return false;
       }

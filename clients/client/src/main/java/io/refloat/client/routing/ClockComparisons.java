@@ -10,6 +10,8 @@ import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.clock.NodeReading;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +29,15 @@ final class ClockComparisons {
   private final Environment environment;
   private final long clientId;
   private final Set<Object> nodes = ConcurrentHashMap.newKeySet();
+
+  /** Those that were alone when they last spoke. Guarded by itself. */
+  private final Map<Object, Function<CompareRequest, CompletableFuture<NodeReading>>> alone =
+      new LinkedHashMap<>();
+
+  private final Set<Showing> showings = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
+
+  private record Showing(Object node, long caller) {}
 
   ClockComparisons(
       ActiveCoordinator coordinator, Network network, Environment environment, long clientId) {
@@ -45,12 +55,42 @@ final class ClockComparisons {
     begin(server, it -> network.call(server, ClientClocksGrpc.getCompareMethod(), it, TIMEOUT));
   }
 
+  /** Shows the wall clock of a proxy's caller once. A node sets the pace by holding the call. */
+  void showCallersClock(long caller, long wallMicros) {
+    Map<Object, Function<CompareRequest, CompletableFuture<NodeReading>>> calls;
+    synchronized (alone) {
+      calls = alone.isEmpty() ? Map.of() : new LinkedHashMap<>(alone);
+    }
+    calls.forEach((node, call) -> showOnce(new Showing(node, caller), call, wallMicros));
+  }
+
+  private void showOnce(
+      Showing showing, Function<CompareRequest, CompletableFuture<NodeReading>> call, long micros) {
+    if (!showings.add(showing)) {
+      return;
+    }
+    var request = CompareRequest.newBuilder().setClient(showing.caller).setMachine(showing.caller);
+    Network.withoutThrowing(() -> call.apply(request.setWallMicros(micros).build()))
+        .whenComplete(
+            (reading, failure) -> {
+              if (reading == null || reading.getProcess() == 0) {
+                synchronized (alone) {
+                  alone.remove(showing.node);
+                }
+              }
+              showings.remove(showing);
+            });
+  }
+
   void close() {
     closed = true;
   }
 
   private void begin(Object node, Function<CompareRequest, CompletableFuture<NodeReading>> call) {
     if (nodes.add(node)) {
+      synchronized (alone) {
+        alone.put(node, call);
+      }
       show(node, call, NodeReading.getDefaultInstance());
     }
   }

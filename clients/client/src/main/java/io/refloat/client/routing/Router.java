@@ -92,6 +92,11 @@ public final class Router implements AutoCloseable {
     return new RoutedTransport(this, environment, null, false);
   }
 
+  /** See {@code RefloatClient.showCallersClock}. */
+  public void showCallersClock(long caller, long wallMicros) {
+    clocks.showCallersClock(caller, wallMicros);
+  }
+
   @Override
   public void close() {
     turns.take(

@@ -2,6 +2,7 @@ package io.refloat.gateway.calls;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -9,9 +10,12 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
+import io.refloat.client.RefloatClient;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,7 @@ public final class CallDispatcher {
       Set.of("MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow");
 
   private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
+  private final RefloatClient client;
   private final CallMemory memory;
   private final LateAttempts lateAttempts;
   private final Environment environment;
@@ -37,7 +42,8 @@ public final class CallDispatcher {
     void handle(Q request, GatewayCall call, Consumer<R> responses);
   }
 
-  public CallDispatcher(long memoryBytes, Environment environment) {
+  public CallDispatcher(RefloatClient client, long memoryBytes, Environment environment) {
+    this.client = client;
     this.memory = new CallMemory(memoryBytes, environment);
     this.lateAttempts = new LateAttempts(environment);
     this.environment = environment;
@@ -59,6 +65,7 @@ public final class CallDispatcher {
             method.toBuilder(ReceivedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
             (stream, headers) -> {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
+              showClock(headers, stream.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
               if (WRITES.contains(endpoint.name)) {
                 call.compareClocks(headers);
                 call.countDelay(lateAttempts, headers, stream.getAttributes());
@@ -68,6 +75,16 @@ public final class CallDispatcher {
               stream.request(2);
               return new RequestListener(endpoint, call);
             });
+  }
+
+  /** By host for short-lived callers, and by connection for those that share an address. */
+  private void showClock(Metadata headers, @Nullable SocketAddress peer) {
+    long micros = LateAttempts.beganMicros(headers);
+    if (micros > 0 && peer instanceof InetSocketAddress caller) {
+      long host = (long) caller.getAddress().hashCode() << Integer.SIZE | 1 << Character.SIZE;
+      client.showCallersClock(host, micros);
+      client.showCallersClock(host + caller.getPort(), micros);
+    }
   }
 
   public List<ServerServiceDefinition> services() {

@@ -8,7 +8,7 @@ import io.refloat.protocol.data.WriteRequest;
 
 /**
  * Shows {@link ClockGain} the clocks in a write, for writers that cannot be asked for theirs: older
- * clients, short-lived ones, and a gateway's callers.
+ * clients, and short-lived ones.
  *
  * @param machine this one, as clients on it name it, or 0 if that is unknown
  */
@@ -22,9 +22,6 @@ record WritersClocks(AnchoredClock clock, long machine) {
     }
     Change last = request.getChangesList().getLast();
     long wall = request.getWallMicros();
-    if (wall != 0 && last.getAuthorAheadMicros() != 0) {
-      compare(Kind.WALL_BEHIND_GATEWAY, request.getClientId(), wall + last.getAuthorAheadMicros());
-    }
     boolean isElsewhere = request.getMachine() != machine || machine == 0;
     boolean followsAClock = last.getStamp() > 0 && last.getStamp() < HIGHEST_STAMP;
     if (isElsewhere && followsAClock && compareStamp(request, last)) {

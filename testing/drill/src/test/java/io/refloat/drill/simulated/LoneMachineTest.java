@@ -194,13 +194,14 @@ class LoneMachineTest {
           cluster.machines.client.close();
           SimulatedNode gateway = cluster.simulation.node(only(cluster).toString());
           SimulatedNode caller = cluster.simulation.node("caller");
-          Table table = cluster.machines.clientOn(gateway).table("t");
+          RefloatClient client = cluster.machines.clientOn(gateway);
+          Table table = client.table("t");
           runAt(cluster, rate);
           gateway.runAt(rate);
           for (int i = 0; i < AGE.toSeconds() + 2; i++) {
             caller.jumpClock(i == 5 ? Duration.ofHours(-1) : ofMillis(1));
-            var ahead = Duration.ofNanos(1_000 * (caller.wallMicros() - gateway.wallMicros()));
-            table.write(RowChange.of("other").stampedByClockAhead(ahead).put("f", "q", "v"));
+            client.showCallersClock(1, caller.wallMicros());
+            client.showCallersClock(2, gateway.wallMicros());
             if (i < AGE.toSeconds() - 5) {
               assertThat(table.get("r")).as("after %d s", i).isPresent();
             }
@@ -215,10 +216,10 @@ class LoneMachineTest {
   void aGatewaysCallersWhoseClocksDifferPutOffNoExpiry() {
     run(
         cluster -> {
-          Table table = cluster.machines.client.table("t");
           for (int i = 0; i < AGE.toSeconds() + 2; i++) {
-            var change = RowChange.of("other").stampedByClockAhead(ofMillis(1 - i % 3 * 500L));
-            table.write(change.put("f", "q", "v"));
+            long now = cluster.simulation.driver().wallMicros();
+            cluster.machines.client.showCallersClock(1, now - i % 3 * 500_000L);
+            cluster.machines.client.showCallersClock(2 + i % 10, now - i % 10 * 900_000L);
             cluster.sleep(ofSeconds(1));
           }
 
