@@ -81,7 +81,7 @@ public final class CallDispatcher {
   private void showClock(Metadata headers, @Nullable SocketAddress peer) {
     long micros = LateAttempts.beganMicros(headers);
     if (micros > 0 && peer instanceof InetSocketAddress caller) {
-      long host = (long) caller.getAddress().hashCode() << Integer.SIZE | 1 << Character.SIZE;
+      long host = (long) caller.getHostString().hashCode() << Integer.SIZE | 1 << Character.SIZE;
       client.showCallersClock(host, micros);
       client.showCallersClock(host + caller.getPort(), micros);
     }
