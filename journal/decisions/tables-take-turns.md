@@ -34,6 +34,17 @@ These are all the runs of `drill stuck-lock` after the change. Each had three co
 The held table's own 2,000 then took 392 s under its load, with 2.9 s for other tables at their start.
 
 A flooded table of four shards has at most four waiting for a server. The rest of its operations wait for locks, so it looked as quiet as any other. Its backlog now counts those too.
-In `AdmissionTest.norDoesOneThatIsSpreadOverManyTables` a split ends after 26 of the flood's 480, where it ended after 128. The drill has not been run since, nor ever with 10,000:
+In `AdmissionTest.norDoesOneThatIsSpreadOverManyTables` a split ends after 26 of the flood's 480, where it ended after 128.
 
-    ./refloat drill stuck-lock --flooded-tables 400
+## Merges still starved
+
+The first run of `drill stuck-lock --flooded-tables 400` with all 10,000 operations had five full cores (seed 804989043). Other tables' splits and moves took 1 to 3 s, but their first four merges took **31 to 44 s**.
+
+A merge of shards on two servers was let in only when both had room at one instant. Under a flood, room is given away in the turn in which it appears. So the merge went from one queue to the other until the flood ended.
+Both earlier tests had one server, and timed a split. In `AdmissionTest.aMergeAcrossTwoServersGetsItsTurnWhileAFloodKeepsBothFull` the merge ended after all 800 of the flood's splits.
+
+| option | verdict |
+|---|---|
+| Keep the room on the first server while the merge waits for the second | Not built. Two servers could each keep all their room for the other, and an order among servers would still leave room idle for a whole queue's length |
+| Let a merge in at its first turn, on either server | Not built. Merges with an idle neighbour would pass a busy server's queue for ever |
+| **At its turn on the second server, let it exceed the limit on the first** | Taken. It has then waited in both queues, and no server gets more than one merge beyond the highest limit. The merge ends after 36 of the 800 |

@@ -159,6 +159,33 @@ class AdmissionTest {
   }
 
   @Test
+  void aMergeAcrossTwoServersGetsItsTurnWhileAFloodKeepsBothFull() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          createWideTable(cluster);
+          cluster.complete(Ask.move("t", "b", "s0"));
+          cluster.complete(Ask.move("t", "c", "s1"));
+          long hold = cluster.submit(Ask.hold("wide").setDeadlineMillis(10_000));
+          var flood = new ArrayList<Long>();
+          for (int i = 0; i < 2 * SHARDS; i++) {
+            flood.add(cluster.submit(Ask.split("wide", key(i % SHARDS) + i)));
+          }
+          cluster.awaitEnd(hold);
+
+          long ended = cluster.awaitEnd(cluster.submit(Ask.merge("t", "b"))).getEndedMicros();
+          int before = 0;
+          for (long split : flood) {
+            before += cluster.awaitEnd(split).getEndedMicros() <= ended ? 1 : 0;
+          }
+          assertThat(before).isLessThan(flood.size() / 4);
+          assertThat(cluster.shardAt("b")).isEqualTo(cluster.shardAt("c"));
+        });
+  }
+
+  @Test
   void aRecoveryDoesNotQueueBehindOperations() {
     SimulatedCluster.run(
         1,

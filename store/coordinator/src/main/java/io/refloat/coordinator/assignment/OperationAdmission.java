@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Bounds how many shards are being flushed, closed and reopened for splits, merges and moves, on
@@ -79,6 +82,9 @@ final class OperationAdmission {
 
   /** An operation that waits no more is dropped when its turn comes. */
   private final Map<IncarnationId, AdmissionQueue> queues = new HashMap<>();
+
+  /** The merges that wait though their turn has come on one of their two servers. */
+  private final Set<Long> passedOn = new HashSet<>();
 
   /** The servers that may have both room and a queue. They take turns. */
   private final SequencedSet<IncarnationId> toLookAt = new LinkedHashSet<>();
@@ -176,11 +182,19 @@ final class OperationAdmission {
     return admitted;
   }
 
-  /** A merge whose other server is full joins that one's queue, and holds up nobody here. */
+  /**
+   * A merge whose other server is full joins that one's queue, and holds up nobody here. Under a
+   * flood two servers never have room at once, so at its turn there it may exceed the limit here.
+   */
   private Collection<ShardId> admitOrPassOn(long operation) {
     Map<ShardId, IncarnationId> shards = new TreeMap<>(waiting.getOrDefault(operation, Map.of()));
-    Optional<IncarnationId> full = shards.values().stream().filter(it -> !hasRoom(it)).findFirst();
+    Predicate<IncarnationId> isFull =
+        passedOn.contains(operation)
+            ? server -> busyOn.getOrDefault(server, 0) > MOST_PER_SERVER
+            : server -> !hasRoom(server);
+    Optional<IncarnationId> full = shards.values().stream().filter(isFull).findFirst();
     if (full.isPresent()) {
+      passedOn.add(operation);
       Wait wait = requireNonNull(waitsFor.get(shards.keySet().iterator().next()));
       queueOf(full.get()).add(operation, wait.backlog());
       return List.of();
@@ -213,6 +227,7 @@ final class OperationAdmission {
       shards.remove(shard);
       if (shards.isEmpty()) {
         waiting.remove(operation);
+        passedOn.remove(operation);
       }
     }
   }

@@ -65,7 +65,8 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
   }
 
   private Next targetFailed(Step<ClusterState, ClusterChange, Effect> step) {
-    return step.fail("server '" + target + "' died, or could not open the shard");
+    return step.fail(
+        "server '" + target + "' died, was slow to answer, or could not open the shard");
   }
 
   /** If the origin has died, wherever the shard is now is as good a place as any. */

@@ -138,6 +138,7 @@ public final class StuckLockDrill implements Drill {
         i -> admin.cancel(holds.get(i)));
     var others = new OtherTables(admin, servers);
     others.run("flooded-" + run.seed(), LIVES_IN_A_FLOOD);
+    run.step("amid the flood, others took %.2f s at p99".formatted(seconds(others.p99())));
     Duration drain = awaitDrain(run, admin, released, count + 1);
     int completed = floods.stream().mapToInt(it -> it.checkEnded(run.violations())).sum();
     return new Flood(floodedTables, seconds(others.p99()), seconds(drain), completed);
