@@ -1,5 +1,6 @@
 package io.refloat.coordinator.detection;
 
+import java.util.NavigableMap;
 import io.refloat.coordinator.detection.DomainSilence.Stage;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -41,6 +42,9 @@ final class DomainDetector {
 
   /** For each round, so that a harmless silence counts half after ten seconds. */
   private static final double NOISE_KEPT = Math.pow(0.5, 1.0 / (5 * LONGEST_STALL));
+
+  /** A minute, as shipped. */
+  private static final int SUSPICION_REMEMBERED = 30 * LONGEST_STALL;
 
   /** What the detector finds. Called as it does, and must not call back. */
   interface Findings {
@@ -202,7 +206,8 @@ final class DomainDetector {
       findings.suspected(silence);
     }
     // One that has raised a false alarm must outlast that, however often it flaps.
-    int limit = (int) (ROUNDS_TO_GIVE_UP * stretch) + stallOf(silence.domain);
+    int usual = Math.max((int) (ROUNDS_TO_GIVE_UP * stretch), ownLimitOf(silence.domain));
+    int limit = usual + stallOf(silence.domain);
     if (silence.stage == Stage.SUSPECTED && silence.isSeconded && silence.rounds >= limit) {
       silence.stage = Stage.LOST;
       silence.hadVerdict = true;
@@ -220,6 +225,9 @@ final class DomainDetector {
       int noise = Math.min(silence.rounds, ROUNDS_TO_GIVE_UP);
       machineNoise = Math.max(machineNoise, noise);
       rackNoise = Math.max(rackNoise, domain.isRack() ? noise : 0);
+      if (silence.rounds >= ROUNDS_TO_SUSPECT) {
+        harmlessSilencesOf(domain).put(round, noise);
+      }
     } else if (silence.isSudden && lasted <= LONGEST_STALL) {
       domain.longestStall = Math.max(stallOf(domain), (int) lasted);
       domain.stalledAt = round;
@@ -235,6 +243,21 @@ final class DomainDetector {
 
   private static boolean isInDoubt(FailureDomain domain) {
     return domain.any(it -> it.isAwaited() && isPresent(it));
+  }
+
+  /**
+   * One brief silence may be chance. A domain that keeps having them is on an unsteady host, or is
+   * short of memory, and will have a longer one. So each but the longest adds to its own limit.
+   */
+  private int ownLimitOf(FailureDomain domain) {
+    var silences = harmlessSilencesOf(domain).values().stream().mapToInt(it -> it).summaryStatistics();
+    long repeated = silences.getCount() == 0 ? 0 : silences.getSum() - silences.getMax();
+    return (int) Math.min(ROUNDS_TO_GIVE_UP + repeated, TIMES_THE_NOISE * ROUNDS_TO_GIVE_UP);
+  }
+
+  private NavigableMap<Long, Integer> harmlessSilencesOf(FailureDomain domain) {
+    domain.harmlessSilences.headMap(round - SUSPICION_REMEMBERED).clear();
+    return domain.harmlessSilences;
   }
 
   private int stallOf(FailureDomain domain) {

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.detection;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,6 +23,9 @@ final class FailureDomain {
 
   /** The round in which it last came back from one. */
   long stalledAt;
+
+  /** The lengths of its recent suspicious silences without a verdict, by the round of their end. */
+  final NavigableMap<Long, Integer> harmlessSilences = new TreeMap<>();
 
   /** Whose turn it is to be probed. */
   int turn;

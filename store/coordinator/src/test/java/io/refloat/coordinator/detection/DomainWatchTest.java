@@ -146,6 +146,25 @@ class DomainWatchTest {
   }
 
   @Test
+  void aRackThatKeepsBeingSuspectedGetsLongerAndTheOthersDoNot() {
+    run(
+        simulation -> {
+          for (int i = 0; i < 3; i++) {
+            stall(simulation, "d", 120);
+            sleep(simulation, 13_000);
+          }
+          stall(simulation, "c", 250);
+          stall(simulation, "d", 250);
+          assertThat(everLost).containsExactlyInAnyOrder("c:1", "c:2");
+
+          sleep(simulation, 60_000);
+          each(in("d"), SimulatedNode::pause);
+          sleep(simulation, 205);
+          assertThat(feed.current().lostRacks()).containsExactly("d");
+        });
+  }
+
+  @Test
   void oneMachinesStallDoesNotDelayTheVerdictOnARack() {
     racksByHost.put("e", "b");
     run(
