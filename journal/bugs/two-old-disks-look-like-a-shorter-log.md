@@ -174,11 +174,15 @@ We looked for neighbouring cases:
 
 - A server that restarts at its old address may get its old shards, and answer before the map has come. The first answer of a new incarnation therefore waits for one call to the coordinator, unless the old one's end is known, as it nearly always is.
 - A dead server's reply can arrive after the news of its fence. The client keeps the ends, and compares then too.
-- The coordinator can change before a client hears, so the ends are in its snapshots. It keeps the last 4,096.
+- The coordinator can change before a client hears, so the ends are in its snapshots. It keeps the last 4,096, for at least a day. (With the number as the only bound, `MonthsSimulationTest` rightly saw them growing.)
 - An independent reader of the first draft found two more. A deposed coordinator can fence a log that has been deleted, and tell of an end of 0, so a client only withholds answers until the active one has confirmed the shortfall.
   And a short procedure log would have used a fence's number twice, so each term begins its own range.
-- The *procedure* log can be the short one, so that a completed truncation or bulk load is undone. A client shows each new coordinator the last operation that it saw completed. Later records cannot survive without earlier ones, so that one speaks for all.
+- The *procedure* log can be the short one, so that a completed truncation or bulk load is undone. A client shows each new coordinator its last 1,024 operations.
+  At first it showed only the last that it had seen completed. But the reader then awaited one that was merely submitted, and was told the outcome of another that had got its id. A submission's reply now has its time, which tells them apart.
   This call goes out as soon as the client hears of the new coordinator. Only restarted servers' answers wait for it, or every takeover would cost such clients a turn of the busy core.
+- For the procedure log only the coordinators need die, and then the *servers* know more. The reader lost the record of a flush, after which the server trimmed its log, and its shard could never be recovered, with nothing listed.
+  A server now keeps each report of files or of a manifest until that coordinator has outlived it by a second, and otherwise repeats it to the next (`FileReports`). Reports were numbered already, so nothing is lost at all.
+  A lost move, split or merge cannot be repeated like that, since only the coordinator knew the rest of its record. Heartbeats carry a server's highest epoch, and one that the coordinator has never given out is listed as a loss. Such shards can stay offline.
 
 `StoreOnOldDisksTest` rolls every disk back, under a writer, a reader and an operator. With the comparison taken out, each got the older answer.
 

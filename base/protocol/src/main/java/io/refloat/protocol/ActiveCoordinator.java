@@ -58,6 +58,7 @@ public final class ActiveCoordinator {
   private boolean searchDue;
   private boolean urgentSearchDue;
   private volatile String lastTrouble = "";
+  private volatile long generation;
 
   private record Active(Address address, long generation) {}
 
@@ -119,6 +120,14 @@ public final class ActiveCoordinator {
     }
     searchLater();
     return call.reply;
+  }
+
+  /**
+   * That of the coordinator which was last found active, or 0. It changes before any call goes
+   * there.
+   */
+  public long generation() {
+    return generation;
   }
 
   /** Fails every call, present or later, with {@code CANCELLED}. */
@@ -217,6 +226,7 @@ public final class ActiveCoordinator {
         return;
       }
       active = found;
+      generation = found.generation();
       resend = new ArrayList<>(calls);
     }
     resend.forEach(call -> call.sendTo(found));

@@ -56,5 +56,8 @@ public final class Limits {
   /** The most that a closing shard hands over in place of a last flush. */
   public static final int MAX_HANDOVER_BYTES = 128 << 10;
 
+  /** How many of its latest operations a client has each new coordinator confirm. */
+  public static final int MAX_OPERATION_RECEIPTS = 1_024;
+
   private Limits() {}
 }

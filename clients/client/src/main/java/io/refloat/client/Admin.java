@@ -146,7 +146,7 @@ public final class Admin {
         ageLimits
             .of(named, () -> unless(left, () -> call(AdminGrpc.getListTablesMethod(), list)))
             .thenCompose(checked -> change(AdminGrpc.getSubmitMethod(), named, left));
-    return RefloatException.translating(reply.thenApply(SubmitReply::getId), true, completer);
+    return RefloatException.translating(reply.thenApply(receipts::submitted), true, completer);
   }
 
   /**
@@ -182,7 +182,12 @@ public final class Admin {
                 .setId(id)
                 .setWaitMillis((int) wait.toMillis())
                 .build());
-    receipts.saw(operation);
+    if (!receipts.recognises(operation)) {
+      throw new RefloatException(
+          Code.INTERNAL,
+          Effect.NONE,
+          "the cluster has lost operation " + id + ": see 'refloat lost list'");
+    }
     return operation;
   }
 
@@ -357,7 +362,11 @@ public final class Admin {
   }
 
   private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {
-    return RefloatException.await(() -> call(method, request), false);
+    try {
+      return RefloatException.await(() -> call(method, request), false);
+    } finally {
+      receipts.reportIfNeeded();
+    }
   }
 
   private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {

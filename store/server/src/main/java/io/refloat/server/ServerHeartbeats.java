@@ -81,11 +81,13 @@ final class ServerHeartbeats {
     var untilAnchored = new Backoff(FIRST_PAUSE, timeouts.heartbeat());
     for (long beat = 1; !host.lifetime().isOver(); beat++) {
       long sentMicros = ProcessClocks.monotonicMicros(environment);
+      long sentNanos = environment.nanos();
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
               .setOversleptMillis(saturated(overslept.toMillis()))
               .setLogEditsEnd(host.log().editsEnd())
+              .setHighestEpoch(version.allows(ClusterVersion.V8) ? shards.highestEpoch() : 0)
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
@@ -105,6 +107,7 @@ final class ServerHeartbeats {
                 }
                 follow(new ClusterVersion(reply.getClusterVersion()));
                 answeredNanos = environment.nanos();
+                host.reports().settledBefore(sentNanos - timeouts.late().toNanos());
               });
       long asleepNanos = environment.nanos();
       Duration pause = untilAnchored.after(saturated(beat));

@@ -14,8 +14,11 @@ import io.refloat.protocol.admin.CheckReceiptsReply;
 import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.admin.LogEnds;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.OperationReceipt;
+import io.refloat.protocol.admin.SubmitReply;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -28,7 +31,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this client has seen acknowledged: how far each server's log, and which operation last. If
+ * What this client has seen acknowledged: how far each server's log, and its latest operations. If
  * the whole cluster loses power and disks go back in time, nobody else may know. It compares that
  * with where the logs were fenced, and reports what is missing. Requests for the tables concerned
  * then fail until an operator has accepted the loss. For any thread.
@@ -36,8 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
   private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
-  /** A dead server's reply can arrive after the news of its fence. */
-  private static final int FENCED_LOGS_KEPT = 4096;
+  /**
+   * A dead server's reply can arrive after the news of its fence, and storage takes a while to put
+   * a length on record. This is far longer than either.
+   */
+  private static final long KEPT_NANOS = Duration.ofHours(1).toNanos();
+
+  private static final Set<Status.Code> OF_AN_OLDER_BUILD =
+      Set.of(Status.Code.UNIMPLEMENTED, Status.Code.PERMISSION_DENIED);
 
   private static final long UNKNOWN = -1;
 
@@ -46,6 +55,7 @@ public final class Receipts {
     final AtomicLong seenEnd = new AtomicLong();
     final Set<String> tables = ConcurrentHashMap.newKeySet();
     volatile long fencedEnd = UNKNOWN;
+    long fencedNanos;
 
     /** A deposed coordinator may have told of a wrong end, so a shortfall needs confirming. */
     volatile boolean isLost;
@@ -54,6 +64,8 @@ public final class Receipts {
       this.incarnation = incarnation;
     }
   }
+
+  private record SeenOperation(OperationReceipt receipt, long nanos) {}
 
   private final ActiveCoordinator coordinator;
   private final Environment environment;
@@ -65,12 +77,11 @@ public final class Receipts {
   private volatile boolean closed;
 
   // Guarded by this.
-  private final Queue<Long> fenced = new ArrayDeque<>();
+  private final Queue<Log> fenced = new ArrayDeque<>();
   private long fencesKnown = UNKNOWN;
-  private long generation;
-  private Operation completed = Operation.getDefaultInstance();
+  private final Map<Long, SeenOperation> operations = new LinkedHashMap<>();
 
-  /** The coordinator that last confirmed an operation. */
+  /** The generation that last confirmed the operations, or gave the first. */
   private long confirmedBy;
 
   Receipts(ActiveCoordinator coordinator, Environment environment) {
@@ -78,12 +89,38 @@ public final class Receipts {
     this.environment = environment;
   }
 
-  /** Takes in what a coordinator has said of an operation. */
-  public synchronized void saw(Operation operation) {
-    if (operation.getState() == Operation.State.COMPLETED
-        && operation.getEndedMicros() >= completed.getEndedMicros()
-        && !operationLost) {
-      completed = operation;
+  /** Takes in that an operation is durable, and returns its id. */
+  public long submitted(SubmitReply reply) {
+    if (reply.getSubmittedMicros() != 0) {
+      keep(reply.getId(), reply.getSubmittedMicros(), false);
+    }
+    return reply.getId();
+  }
+
+  /** False if this client knows another operation by that id, which has then been lost. */
+  public synchronized boolean recognises(Operation operation) {
+    SeenOperation known = operations.get(operation.getId());
+    if (known != null && known.receipt.getSubmittedMicros() != operation.getSubmittedMicros()) {
+      return false;
+    }
+    if (operation.getState() == Operation.State.COMPLETED) {
+      keep(operation.getId(), operation.getSubmittedMicros(), true);
+    }
+    return true;
+  }
+
+  private synchronized void keep(long id, long submittedMicros, boolean committed) {
+    if (operations.isEmpty()) {
+      confirmedBy = coordinator.generation();
+    }
+    var receipt = OperationReceipt.newBuilder().setId(id).setSubmittedMicros(submittedMicros);
+    long now = environment.nanos();
+    if (!needsReport()) {
+      operations.values().removeIf(it -> now - it.nanos > KEPT_NANOS);
+    }
+    operations.put(id, new SeenOperation(receipt.setCommitted(committed).build(), now));
+    if (operations.size() > Limits.MAX_OPERATION_RECEIPTS) {
+      operations.remove(operations.keySet().iterator().next());
     }
   }
 
@@ -186,25 +223,28 @@ public final class Receipts {
       if (log.fencedEnd == UNKNOWN) {
         log.fencedEnd = ends.getEnds(i);
         noteIfCutShort(log);
-        fenced.add(log.incarnation);
+        log.fencedNanos = environment.nanos();
+        fenced.add(log);
       }
     }
-    while (fenced.size() > FENCED_LOGS_KEPT) {
-      logs.remove(fenced.remove());
+    while (!fenced.isEmpty() && environment.nanos() - fenced.element().fencedNanos > KEPT_NANOS) {
+      Log old = fenced.remove();
+      logs.remove(old.incarnation);
+      latestAt.values().remove(old);
     }
     // The answer to a first request has no ends, and must not make us pass over any.
     if (fencesKnown == UNKNOWN || ends.getEndsCount() > 0 || ends.getFencesKnown() < fencesKnown) {
       fencesKnown = ends.getFencesKnown();
     }
-    generation = Math.max(generation, ends.getGeneration());
   }
 
   private synchronized boolean needsReport() {
-    boolean isUnconfirmed = completed.getId() != 0 && confirmedBy < generation;
+    boolean isUnconfirmed = !operations.isEmpty() && confirmedBy < coordinator.generation();
     return !closed && (isUnconfirmed || operationLost || !cutShort.isEmpty());
   }
 
-  private void reportIfNeeded() {
+  /** Has a new coordinator confirm the operations. Never blocks. */
+  public void reportIfNeeded() {
     if (needsReport() && !reporting.getAndSet(true)) {
       ask()
           .whenComplete(
@@ -226,6 +266,10 @@ public final class Receipts {
                 coordinator.call(AdminGrpc.getCheckReceiptsMethod(), request, Limits.CALL_TIMEOUT))
         .handle(
             (reply, failure) -> {
+              if (failure != null
+                  && OF_AN_OLDER_BUILD.contains(Status.fromThrowable(failure).getCode())) {
+                forgetOperations();
+              }
               if (reply == null) { // its cause must not pass for that of the call to a server
                 throw Status.DEADLINE_EXCEEDED.asRuntimeException();
               }
@@ -236,10 +280,8 @@ public final class Receipts {
   }
 
   private synchronized CheckReceiptsRequest question() {
-    var request =
-        CheckReceiptsRequest.newBuilder()
-            .setOperation(completed.getId())
-            .setOperationSubmittedMicros(completed.getSubmittedMicros());
+    var request = CheckReceiptsRequest.newBuilder();
+    operations.values().forEach(it -> request.addOperations(it.receipt));
     putFencesKnown(request::setFencesKnown);
     cutShort.forEach((incarnation, log) -> request.putSeenEnds(incarnation, log.seenEnd.get()));
     return request.build();
@@ -253,9 +295,11 @@ public final class Receipts {
         cutShort.remove(log.incarnation);
       }
     }
-    if (request.getOperation() == completed.getId()) {
-      operationLost = reply.getOperationLost();
-      confirmedBy = reply.getLogEnds().getGeneration();
-    }
+    operationLost = reply.getLostOperationsCount() > 0;
+    confirmedBy = reply.getLogEnds().getGeneration();
+  }
+
+  private synchronized void forgetOperations() {
+    operations.clear();
   }
 }

@@ -132,7 +132,7 @@ public final class AdminService {
                     transaction -> {
                       Optional<ProcedureId> earlier = transaction.submitted(token);
                       if (earlier.isPresent()) {
-                        return new Submission(earlier.get(), Optional.empty());
+                        return Submission.of(transaction, earlier.get(), Optional.empty());
                       }
                       requireRoom(transaction.liveBytes(), mostLiveBytes);
                       Refusable storable =
@@ -141,7 +141,7 @@ public final class AdminService {
                       ProcedureId id = transaction.submit(storable, token, deadline);
                       transaction.attribute(id, submitter);
                       refusal.ifPresent(it -> transaction.cancel(id, it.message()));
-                      return new Submission(id, refusal);
+                      return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
   }
@@ -275,12 +275,17 @@ public final class AdminService {
     return status.withDescription(refusal.message());
   }
 
-  private record Submission(ProcedureId id, Optional<Refusal> refusal) {
+  private record Submission(ProcedureId id, long micros, Optional<Refusal> refusal) {
+    static Submission of(View<ClusterState> view, ProcedureId id, Optional<Refusal> refusal) {
+      return new Submission(
+          id, view.procedure(id).map(ProcedureStatus::submittedMicros).orElse(0L), refusal);
+    }
+
     SubmitReply reply() {
       if (refusal.isPresent()) {
         throw statusOf(refusal.get()).asRuntimeException();
       }
-      return SubmitReply.newBuilder().setId(id.value()).build();
+      return SubmitReply.newBuilder().setId(id.value()).setSubmittedMicros(micros).build();
     }
   }
 }

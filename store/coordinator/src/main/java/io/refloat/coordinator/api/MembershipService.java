@@ -9,6 +9,7 @@ import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.FileReport;
 import io.refloat.coordinator.recovery.HandoverReport;
+import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -163,6 +164,7 @@ public final class MembershipService {
           if (transaction.state().servers().isLiving(server)) {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
+          ReceiptChecker.checkEpoch(transaction, request.getHighestEpoch());
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
               heard(transaction, server, shards, request.getClock())

@@ -1,6 +1,5 @@
 package io.refloat.coordinator.detection;
 
-import java.util.NavigableMap;
 import io.refloat.coordinator.detection.DomainSilence.Stage;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -250,7 +250,8 @@ final class DomainDetector {
    * short of memory, and will have a longer one. So each but the longest adds to its own limit.
    */
   private int ownLimitOf(FailureDomain domain) {
-    var silences = harmlessSilencesOf(domain).values().stream().mapToInt(it -> it).summaryStatistics();
+    var silences =
+        harmlessSilencesOf(domain).values().stream().mapToInt(it -> it).summaryStatistics();
     long repeated = silences.getCount() == 0 ? 0 : silences.getSum() - silences.getMax();
     return (int) Math.min(ROUNDS_TO_GIVE_UP + repeated, TIMES_THE_NOISE * ROUNDS_TO_GIVE_UP);
   }

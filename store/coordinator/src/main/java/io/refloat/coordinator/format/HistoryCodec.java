@@ -44,7 +44,8 @@ final class HistoryCodec {
           .addFencedEndsBuilder()
           .setNumber(it.number())
           .setIncarnation(it.server().value())
-          .setEnd(it.end());
+          .setEnd(it.end())
+          .setAtMillis(it.at().toMillis());
     }
     for (ReportedLoss it : history.losses()) {
       stored.addLossesBuilder().setPath(it.path()).setAccepted(it.accepted());
@@ -74,7 +75,11 @@ final class HistoryCodec {
   }
 
   private static FencedEnd fencedEnd(StoredHistory.FencedEnd it) {
-    return new FencedEnd(it.getNumber(), new IncarnationId(it.getIncarnation()), it.getEnd());
+    return new FencedEnd(
+        it.getNumber(),
+        new IncarnationId(it.getIncarnation()),
+        it.getEnd(),
+        Duration.ofMillis(it.getAtMillis()));
   }
 
   private static Silence silence(StoredHistory.Silence it) {

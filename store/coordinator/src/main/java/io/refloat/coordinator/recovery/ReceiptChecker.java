@@ -12,10 +12,12 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.CheckReceiptsReply;
 import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.admin.LogEnds;
+import io.refloat.protocol.admin.OperationReceipt;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +59,8 @@ public final class ReceiptChecker {
     if (isActiveIn(transaction.state())) {
       // Each term skips some, since a client may know of a record that old disks have lost.
       long number = Math.max(lastNumber() + 1, term.engine().generation() << Integer.SIZE);
-      ClusterHistory news = ClusterHistory.of(new FencedEnd(number, server, end));
+      ClusterHistory news =
+          ClusterHistory.of(new FencedEnd(number, server, end, transaction.clock()));
       fences = fences.with(news);
       transaction.change(new ClusterChange.HistoryRecorded(news));
       transaction.send(new Effect.Start(() -> lastDurable = number));
@@ -78,6 +81,10 @@ public final class ReceiptChecker {
   }
 
   public CompletableFuture<CheckReceiptsReply> check(CheckReceiptsRequest request) {
+    if (request.getOperationsCount() > Limits.MAX_OPERATION_RECEIPTS) {
+      throw new IllegalArgumentException(
+          "at most " + Limits.MAX_OPERATION_RECEIPTS + " operations are checked at a time");
+    }
     return term.engine().transact(transaction -> check(transaction, request));
   }
 
@@ -91,11 +98,20 @@ public final class ReceiptChecker {
         reply.addLostLogs(server);
       }
     }
-    return reply
-        .setOperationLost(
-            lacksOperation(transaction, request)
-                && report(transaction, "operations/" + request.getOperation()))
-        .build();
+    for (OperationReceipt seen : request.getOperationsList()) {
+      if (lacksOperation(transaction, seen) && report(transaction, "operations/" + seen.getId())) {
+        reply.addLostOperations(seen.getId());
+      }
+    }
+    return reply.build();
+  }
+
+  /** Reports it if a server was given a shard by a record that the procedure log has lost. */
+  public static void checkEpoch(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, long epoch) {
+    if (epoch > transaction.state().counters().epoch()) {
+      report(transaction, "assignments/" + epoch);
+    }
   }
 
   private long lastNumber() {
@@ -112,13 +128,16 @@ public final class ReceiptChecker {
   }
 
   /** Whether its id is unused or another's, or it may not complete. A forgotten one passes. */
-  private static boolean lacksOperation(View<ClusterState> view, CheckReceiptsRequest request) {
-    if (request.getOperation() <= 0) {
+  private static boolean lacksOperation(View<ClusterState> view, OperationReceipt seen) {
+    if (seen.getId() <= 0) {
       return false;
     }
-    var id = new ProcedureId(request.getOperation());
+    var id = new ProcedureId(seen.getId());
     return view.procedure(id)
-        .map(it -> it.submittedMicros() != request.getOperationSubmittedMicros() || !it.committed())
+        .map(
+            it ->
+                it.submittedMicros() != seen.getSubmittedMicros()
+                    || (seen.getCommitted() && !it.committed()))
         .orElseGet(() -> !view.wasIssued(id));
   }
 
@@ -132,10 +151,14 @@ public final class ReceiptChecker {
     }
     var loss = new ReportedLoss(path, false);
     if (!history.losses().contains(loss) && history.openLosses().size() < MOST_OPEN_LOSSES) {
-      log.error(
-          "A client saw more of {} acknowledged than shared storage has kept. Its requests fail"
-              + " until that is given up with 'refloat lost abandon'",
-          path);
+      // Only once it is durable: a deposed coordinator lacks what its successor has done.
+      transaction.send(
+          new Effect.Start(
+              () ->
+                  log.error(
+                      "A client or server saw more of {} acknowledged than shared storage has kept. A client's"
+                          + " requests fail until that is given up with 'refloat lost abandon'",
+                      path)));
       transaction.change(new ClusterChange.HistoryRecorded(ClusterHistory.of(loss)));
     }
     return true;

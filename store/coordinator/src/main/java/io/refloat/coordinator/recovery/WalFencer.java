@@ -166,8 +166,10 @@ public final class WalFencer {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       FencedLog fenced) {
-    if (needsFence(transaction, server) && holdsWantedEdits(transaction.state(), server)) {
-      receipts.fenced(transaction, server, fenced.end());
+    if (needsFence(transaction, server)) {
+      // Otherwise nothing can be missed, and the fence may have found the log deleted.
+      boolean matters = holdsWantedEdits(transaction.state(), server);
+      receipts.fenced(transaction, server, matters ? fenced.end() : Long.MAX_VALUE);
     }
     Consumer<Transaction<ClusterState, ClusterChange, Effect>> inTurn =
         it -> fenced(it, server, fenced);

@@ -25,6 +25,8 @@ public record ClusterHistory(
   /** Two power cuts of the largest cluster. */
   private static final int FENCES_KEPT = 4096;
 
+  private static final Duration FENCE_KEPT_FOR = Duration.ofDays(1);
+
   /**
    * For how long a server had shown its symptom when it was declared dead.
    *
@@ -43,8 +45,11 @@ public record ClusterHistory(
   /** A coordinator that ran at the time {@code seen} of the engine's clock. */
   public record SeenCoordinator(String name, String rack, String address, Duration seen) {}
 
-  /** Where the cluster's fence with that number found the end of a server's log. */
-  public record FencedEnd(long number, IncarnationId server, long end) {}
+  /**
+   * Where the cluster's fence with that number found the end of a server's log, and when by the
+   * engine's clock.
+   */
+  public record FencedEnd(long number, IncarnationId server, long end, Duration at) {}
 
   /** A loss that a client has told of, or that an operator has {@code accepted}. */
   public record ReportedLoss(String path, boolean accepted) {}
@@ -118,8 +123,16 @@ public record ClusterHistory(
         List.of(),
         merge(silences, news.silences, Silence::startMicros, SILENCES_KEPT),
         merge(coordinators, news.coordinators, SeenCoordinator::name, COORDINATORS_KEPT),
-        merge(fencedEnds, news.fencedEnds, FencedEnd::server, FENCES_KEPT),
+        merge(fencesStillKept(news), news.fencedEnds, FencedEnd::server, FENCES_KEPT),
         merge(losses, news.losses, ReportedLoss::path, FENCES_KEPT));
+  }
+
+  private List<FencedEnd> fencesStillKept(ClusterHistory news) {
+    if (news.fencedEnds.isEmpty()) {
+      return fencedEnds;
+    }
+    Duration oldest = news.fencedEnds.getLast().at.minus(FENCE_KEPT_FOR);
+    return fencedEnds.stream().filter(it -> it.at.compareTo(oldest) > 0).toList();
   }
 
   private static <T, K> List<T> merge(List<T> old, List<T> news, Function<T, K> key, int kept) {

@@ -20,8 +20,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * oldest unanswered change of each epoch, so changes are recorded in order and many shards share
  * one record. While no coordinator answers, this queue grows by some hundred bytes for each file,
  * until the disks are full.
+ *
+ * <p>What a coordinator recorded in its last moments is repeated to its successor. If several disks
+ * of the procedure log have gone back in time, only this server still knows of it.
  */
 public final class FileReports {
   private static final Logger log = LoggerFactory.getLogger(FileReports.class);
@@ -45,6 +52,7 @@ public final class FileReports {
   private final Lifetime lifetime;
   private final Signal work;
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
+  private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
 
   public FileReports(
       long incarnation, ActiveCoordinator coordinator, Duration callTimeout, Lifetime lifetime) {
@@ -75,8 +83,18 @@ public final class FileReports {
     coordinator.call(MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
   }
 
+  /** The coordinator has outlived what it recorded before then, so storage knows of that too. */
+  public void settledBefore(long nanos) {
+    long generation = coordinator.generation();
+    recent.removeIf(it -> it.generation().get() == generation && it.nanos() - nanos < 0);
+    if (recent.stream().anyMatch(it -> it.generation().get() != generation)) {
+      work.raise();
+    }
+  }
+
   private void reportUntilOver() throws InterruptedException {
     while (!lifetime.isOver()) {
+      repeatToSuccessor();
       List<Report> batch = takeOldestOfEachEpoch();
       if (batch.isEmpty()) {
         work.await();
@@ -113,14 +131,48 @@ public final class FileReports {
 
   private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request)
       throws InterruptedException {
+    Supplier<CompletableFuture<R>> call = () -> coordinator.call(method, request, callTimeout);
+    while (true) {
+      long generation = repeatToSuccessor();
+      try {
+        R reply = callUntilAnswered(call);
+        recent.add(new Recorded(call, lifetime.environment().nanos(), new AtomicLong(generation)));
+        return reply;
+      } catch (ExecutionException e) {
+        if (generation == coordinator.generation()) {
+          // It would block every later report, and so in the end every write. The log has it all.
+          throw new IllegalStateException("the coordinator will never record a report", e);
+        }
+      }
+    }
+  }
+
+  /** Returns the generation that has now heard every earlier report. */
+  private long repeatToSuccessor() throws InterruptedException {
+    long generation = coordinator.generation();
+    for (Recorded report : recent) {
+      if (report.generation().get() != generation) {
+        try {
+          callUntilAnswered(report.call());
+        } catch (ExecutionException e) {
+          log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
+        }
+        report.generation().set(generation);
+      }
+    }
+    return generation;
+  }
+
+  /** Throws only if the coordinator finds the request invalid. */
+  private <R> R callUntilAnswered(Supplier<? extends CompletableFuture<? extends R>> call)
+      throws InterruptedException, ExecutionException {
     Environment environment = lifetime.environment();
     for (int failures = 1; ; failures++) {
       try {
-        return coordinator.call(method, request, callTimeout).get();
+        return call.get().get();
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
-          // It would block every later report, and so in the end every write. The log has it all.
-          throw new IllegalStateException("the coordinator will never record a report", e);
+          throw e;
         }
         if (failures == 1) {
           log.warn("Could not report files, and will keep trying: {}", e.getMessage());
@@ -129,6 +181,9 @@ public final class FileReports {
       }
     }
   }
+
+  private record Recorded(
+      Supplier<? extends CompletableFuture<?>> call, long nanos, AtomicLong generation) {}
 
   private record Report(FileChange change, Consumer<Boolean> answer) {}
 }

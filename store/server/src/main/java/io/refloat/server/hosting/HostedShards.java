@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of one incarnation, with at most one epoch of each. Reading takes no lock. */
@@ -16,6 +17,7 @@ public final class HostedShards {
   private static final int MOST_AWAITED = 1_024;
 
   private final Map<HostedShardId, HostedShard> byId = new ConcurrentHashMap<>();
+  private final AtomicLong highestEpoch = new AtomicLong();
   private final Environment environment;
   private final Duration newsMayLeadBy;
 
@@ -80,6 +82,11 @@ public final class HostedShards {
     return Collections.unmodifiableCollection(byId.values());
   }
 
+  /** The highest with which any shard was given to this incarnation, or 0. */
+  public long highestEpoch() {
+    return highestEpoch.get();
+  }
+
   /** Before this, {@code log} holds and will hold no edit that is not in a saved flush. */
   public WalPosition oldestNeededIn(WriteAheadLog log) {
     // The end is read first: an edit that the loop misses was added to the log after that.
@@ -98,6 +105,7 @@ public final class HostedShards {
 
   void add(HostedShard shard) {
     byId.put(shard.id(), shard);
+    highestEpoch.accumulateAndGet(shard.epoch().value(), Math::max);
     stopAwaiting(shard.id());
   }
 

@@ -4,6 +4,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -111,6 +113,88 @@ class StoreOnOldDisksTest {
         });
   }
 
+  @Test
+  void awaitingALostOperationDoesNotGiveTheOutcomeOfAnotherWithItsId() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          saveDisks(store);
+          long id = client.admin().submit(OperationRequest.createSnapshot("t", "mine"));
+          cutPowerAndRollDisksBack(store);
+          store.connect(ClientOptions.DEFAULT).admin().run(OperationRequest.flushTable("t"));
+
+          assertThatThrownBy(() -> client.admin().await(id))
+              .hasMessageContaining("the cluster has lost operation " + id);
+          abandonTheOnlyLoss(simulation, client, "operations/" + id);
+        });
+  }
+
+  @Test
+  void aServerRepeatsAFlushThatTheProcedureLogHasLost() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String owner = ownerOfTheShard(client);
+          loseTheRecordsOf(OperationRequest.flushTable("t"), simulation, store, client);
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          other.table("t").write(RowChange.of("new").put("f", "q", "x"));
+          store.host(owner).kill();
+          assertThat(other.table("t").get("old")).isPresent();
+          assertThat(other.table("t").get("new")).isPresent();
+        });
+  }
+
+  @Test
+  void aServerReportsAMoveThatTheProcedureLogHasLost() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          var move = OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next);
+          loseTheRecordsOf(move, simulation, store, client);
+
+          assertThat(store.connect(ClientOptions.DEFAULT).admin().losses(false).getFirstList())
+              .anyMatch(it -> it.getPath().startsWith("assignments/"));
+        });
+  }
+
+  private static String ownerOfTheShard(RefloatClient client) {
+    return Objects.requireNonNull(client.admin().shards("t").getFirst().server()).getName();
+  }
+
+  /**
+   * The client and the coordinators end, and the procedure log's copies go back. Servers run on.
+   */
+  private static void loseTheRecordsOf(
+      OperationRequest operation,
+      Simulation simulation,
+      StoreOnFileService store,
+      RefloatClient client)
+      throws IOException, InterruptedException {
+    SegmentId segment = segmentInUse(store, "procedures/");
+    holdLengthsBack(store);
+    var copies = new LinkedHashMap<FileNodeHost, byte[]>();
+    for (FileNodeHost node : holdersOf(store, segment)) {
+      node.durability.writeBack();
+      copies.put(node, Files.readAllBytes(node.pathOf(segment)));
+    }
+    client.admin().run(operation);
+    client.close();
+    for (String rack : StoreOnFileService.COORDINATOR_RACKS) {
+      store.kill(rack);
+    }
+    for (var copy : copies.entrySet()) {
+      copy.getKey().kill();
+      copy.getKey().durability.writeBack();
+      Files.write(copy.getKey().pathOf(segment), copy.getValue());
+    }
+    simulation.links().heal();
+    copies.keySet().forEach(FileNodeHost::start);
+    StoreOnFileService.COORDINATOR_RACKS.forEach(store::restart);
+    simulation.driver().sleep(SECOND.multipliedBy(40));
+  }
+
   private interface Scenario {
     void run(Simulation simulation, StoreOnFileService store, RefloatClient client)
         throws IOException, InterruptedException;
@@ -144,8 +228,16 @@ class StoreOnOldDisksTest {
   }
 
   private static void saveDisks(StoreOnFileService store) throws IOException {
+    holdLengthsBack(store);
     for (FileNodeHost node : store.files().fileNodes) {
       node.files().save();
+    }
+  }
+
+  /** Or else a heartbeat could by chance put what follows on record, and nothing would be lost. */
+  private static void holdLengthsBack(StoreOnFileService store) {
+    for (FileNodeHost node : store.files().fileNodes) {
+      store.files().hosts().forEach(other -> node.simulation.links().cut(node.name, other.name));
     }
   }
 
@@ -153,6 +245,7 @@ class StoreOnOldDisksTest {
     List<String> racks = killEverything(store);
     for (FileNodeHost node : store.files().fileNodes) {
       node.files().rollBack();
+      node.simulation.links().heal();
     }
     racks.forEach(store::restart);
   }
