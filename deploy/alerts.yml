@@ -1,5 +1,5 @@
 # Prometheus alerts for one cluster, whose nodes are scraped under the job "refloat".
-# docs/alerts.md says what to do about each. A page means that clients are hurt, or that one
+# docs/operating/alerts.md says what to do about each. A page means that clients are hurt, or that one
 # more failure would hurt them. A server that dies and is recovered wakes nobody.
 #
 # Only the active coordinator, or the catalog's leader, has the series about the whole cluster. A

@@ -27,7 +27,7 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.RegionInfo;
 
-/** Copies a table from HBase, or compares the two, region by region. See docs/from-hbase.md. */
+/** Copies a table from HBase, or compares the two, region by region. See docs/using/from-hbase.md. */
 public record FromHBase(Connection hbase, TableName source, RefloatClient refloat, String target) {
   public static void main(String[] args) throws IOException {
     if (args.length != 4 || !List.of("copy", "compare").contains(args[0])) {

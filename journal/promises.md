@@ -1,7 +1,7 @@
 # What Refloat promises, and how a record would show it broken
 
-This list was drawn up independently of the code, from the user's brief (**B**), [the design](../docs/design.md) (**D**),
-the README, [deploying.md](../docs/deploying.md), [operations.md](../docs/operations.md), [bigtable.md](../docs/bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
+This list was drawn up independently of the code, from the user's brief (**B**), [the design](../docs/internals/design.md) (**D**),
+the README, [deploying.md](../docs/operating/deploying.md), [operations.md](../docs/operating/operations.md), [bigtable.md](../docs/using/bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
 The [latest check](runs/promise-check-last-round.md) is against [the list as it stood at `0c425d1a`](runs/promises-at-0c425d1a.md).
 Where a promise is still broken, the [known issues](../docs/known-issues.md) say so.
 
@@ -9,7 +9,7 @@ Where a promise is still broken, the [known issues](../docs/known-issues.md) say
 
 Every promise holds through any number of crashes, pauses, partitions and power cuts of any nodes, through messages
 that are lost, late, reordered or [doubled](runs/independent-hunt-answers.md#four-more-found-by-reading-and-closed-later), through slow or full disks, and through wall clocks that jump. Among one file's copies, one disk
-between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](../docs/fault-model.md#what-no-system-could-do), Refloat must stop with a clear error where the loss can be
+between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](../docs/using/fault-model.md#what-no-system-could-do), Refloat must stop with a clear error where the loss can be
 seen. As shipped, no read is stale even if a server's clocks stand still. A read lease (`--lease-ms`) gives that up: it assumes that monotonic clocks run at nearly the same rate.
 A cell that any answer has left out as expired [never comes back](decisions/horizons.md), whatever any clock does.
 No wall clock can make a cell that a server stamped expire early: its age is the [time for which the cluster has run](decisions/cluster-time.md).
@@ -17,7 +17,7 @@ Nor can one machine's monotonic clock that [stands still, leaps or runs fast](de
 These open bugs remain: [a fast clock is believed if it is the only one](bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](bugs/woken-machine-stamps-in-the-past.md).
 For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are refused after 7 s](bugs/expired-cells-shown-while-time-is-unrecorded.md).
 Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. That is an open bug.
-On HDFS no write is lost if the NameNode [lets no lease expire](../docs/hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
+On HDFS no write is lost if the NameNode [lets no lease expire](../docs/operating/hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
 
 A client whose address has the cluster's id, as printed addresses do, uses no other cluster (`StrangersTest`). With plain addresses it [cannot tell](bugs/coordinator-on-the-wrong-storage.md#why-plain-addresses-cannot-tell) its own from another that alone answers at them, and nor can a machine at its first start.
 
@@ -86,9 +86,9 @@ The record ends with a scan of the whole table. The checks are in `io.refloat.dr
 | | An accepted cancel rolls back (P) | such an operation completing | `OperationCheck` |
 | | A refused or rolled-back operation leaves no trace, even if a copy of its request comes late (so a submission that meets overload is *unknown*, not refused). One token is one operation, however often it is sent (C, P) | a table that the completed ones, each taken once, do not explain | `OperationCheck` |
 | | A table or family made under an old name starts empty (P) | a cell from before the drop | `OperationCheck` |
-| `WHOLE_SNAPSHOT` | [A snapshot](../docs/snapshots.md) has whole rows, and every write acknowledged before it began. Each write that a drop, truncate, range delete or restore removes is in its snapshot, and no retry brings it back (D) | a count outside what was acknowledged and tried | `SnapshotTrial` |
-| `WHOLE_BACKUP` | [A restored backup](../docs/backups.md) has whole rows, and every write acknowledged before it began (D) | a row or a count that is not as it was then | `FileTrial` |
-| `WHOLE_BULK_LOAD` | [A bulk load](../docs/bulk-load.md) shows wholly or not at all, at one instant, above earlier writes and below later ones (D) | a row that lacks it after another has shown it; a cell of an abandoned load; a wrong row afterwards | `FileTrial` |
+| `WHOLE_SNAPSHOT` | [A snapshot](../docs/using/snapshots.md) has whole rows, and every write acknowledged before it began. Each write that a drop, truncate, range delete or restore removes is in its snapshot, and no retry brings it back (D) | a count outside what was acknowledged and tried | `SnapshotTrial` |
+| `WHOLE_BACKUP` | [A restored backup](../docs/operating/backups.md) has whole rows, and every write acknowledged before it began (D) | a row or a count that is not as it was then | `FileTrial` |
+| `WHOLE_BULK_LOAD` | [A bulk load](../docs/using/bulk-load.md) shows wholly or not at all, at one instant, above earlier writes and below later ones (D) | a row that lacks it after another has shown it; a cell of an abandoned load; a wrong row afterwards | `FileTrial` |
 | `VALID_REQUEST` | A valid request may be delayed or pushed back (B), but is never called wrong (P) | `INVALID`, `NOT_FOUND` or `INTERNAL` for a table and family that exist; `STORAGE_FULL` before the drill has filled the disks | `Ledger` |
 | `DECIDED` | None: the checker could not decide a row within its bounds, or a machine's clock may have been over 5 ms out | It is reported as a violation, never passed | `OrderSearch`, `Load` |
 
@@ -138,7 +138,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | Small writes from many clients wait at most one beat, of 30 ms as shipped. One client, or a large call, does not wait (C, P) | `BeatTest`, `ServerBatcherTest`, `FanInTest` |
 | A client that takes in only the changes among file nodes has the catalog's own list (P) | `NodeTableTest`, `SilentNodesTest` |
 | A client's request of over 24 MB or two million parts is refused before it is parsed (P) | `RequestScreenTest` |
-| With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](../docs/security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
+| With TLS, no port answers a caller without a valid certificate of the cluster's authority, and each role may do only what [operations.md](../docs/operating/security.md) lists. Without it a node listens beyond loopback only if given `--insecure` (C) | `SecureClusterTest`, `MutualTlsTest`, `CertificateExpiryTest`, `NodeOptionsTest`; any drill with `--tls` |
 | The console obeys the same roles, and records who cancels. No foreign web page can cancel through it, frame it or read it, and no key or name becomes markup. An open page follows the loss of the rack that serves it (C) | `ConsoleInBrowserTest`, `ConsoleTest`, `SecureClusterTest` |
 | An operation keeps the name of its submitter through takeovers. `check` finds a missing file, and nothing in a sound cluster. Every metric that an alert or the dashboard names exists (C) | `ObservabilityTest`, `SnapshotsTest`, `SecureClusterTest` |
 | No valid or invalid request ends a process, or spoils another client's answers (D) | `drill hostile`: [25 attacks](decisions/hostile-client.md) from 32 connections, on heaps of 256 MB, which may evict no server; `RequestScreenTest`, `StreamGuardTest`, `ConnectionLimitTest`, `ListingQueueTest`. Without TLS, anybody may call the methods that nodes use among themselves: those are screened for size, and then obeyed. **Broken** by the open bug [R3](bugs/poisoned-stamps-stopped-other-clients.md) |
@@ -160,7 +160,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A read does not wait for a silent copy when repair has made others (D) | `MovedCopiesTest` |
 | An heir opens and reads its files without the catalog, also some minutes after repair has moved every copy (D) | `RecordedLocatorsTest` |
 | Recovery never waits for an operator's procedure (D) | `drill stuck-lock` |
-| No state needs a repair tool: no shard is offline and no server is dead with nobody working on it ([hazards](../docs/hazards.md)) | `Invariants`, which `drill simulation` checks as it goes |
+| No state needs a repair tool: no shard is offline and no server is dead with nobody working on it ([hazards](../docs/internals/hazards.md)) | `Invariants`, which `drill simulation` checks as it goes |
 | A backlog of reads on cold shards is worked off, in bounded memory (B's 60 s, D) | `ReadBacklogTest`, `ReadScopeTest`, `SlowStorageTest`; `drill chaos` |
 | Reads and writes go on while there is no coordinator, and an idle shard does not pin the log (C, D) | `LifeCycleTest`, `UpkeepTest`, `NoCoordinatorTest`. **Broken** by the open bugs [S13](bugs/last-server-refuses-tables-with-an-age.md). Tables with a limit on age then [need the catalog](bugs/expired-cells-shown-while-time-is-unrecorded.md) |
 | A request that is refused during a move is tried again, and what was in flight to a dead owner goes to its heir at once (B, D) | the client's `WriteTest`, `NewOwnerTest` |
@@ -170,7 +170,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | A file or log that has lost all copies is named with its tables and keys, and is given up only by an operator, with nothing else (D) | `LostSegmentsTest`, `FalseLossTest`, `LastCopyTest`, `SalvageTest`, `AbandonLostTest`, `AbandonUnfencedLogTest`, `AbandonDamagedLogTest`, `SalvagedCellsTest` |
 | Retiring is refused if too few nodes, racks or bytes would be left, outlasts a restart of the catalog, and can be cancelled (C, D) | `RetirementTest`; `drill simulation --file-service` |
 | Disks become even again, and changes of membership do not multiply the copysets (D) | `BalancingTest`, `CopysetPlannerTest`, `RetirementTest` |
-| A file or log has three copies, over as many racks as are alive, and never under two. With three racks or more, nothing is acknowledged from one. A follower of a log sees only what was acknowledged (D, S) | `LogWriterFaultsTest`, `RepairTest`, `LastRackTest`; `drill storage`. A cluster of two racks does acknowledge from one, [as it must](../docs/fault-model.md#what-no-system-could-do) |
+| A file or log has three copies, over as many racks as are alive, and never under two. With three racks or more, nothing is acknowledged from one. A follower of a log sees only what was acknowledged (D, S) | `LogWriterFaultsTest`, `RepairTest`, `LastRackTest`; `drill storage`. A cluster of two racks does acknowledge from one, [as it must](../docs/using/fault-model.md#what-no-system-could-do) |
 | Calls that share a stream each get their own answer, none is delivered twice, and one that is said to have reached nobody did not (P) | `CallStreamsTest` |
 | A connection that is silent or rejected is replaced by a new one, or by a tunnel through one peer. Neither a tunnel that fails nor a refusal that other nodes do not meet is taken for a dead process, and a relay reaches only members of its cluster (B's 60 s, D) | `PeerPathsTest`; the `cut-from` and `rejected-by` cases of `drill failover` |
 | The catalog's elections settle on a slow machine, and a leader that is slow alone is replaced (B's 60 s, D) | `ElectionTimeoutTest`; `bench catalog --starve`; `drill failover`. **Broken** by the open bug [K25](bugs/starved-catalog-commits-nothing.md), and behind a firewall by [F14](bugs/good-catalog-leader-is-unseated.md) |
@@ -178,7 +178,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | No answer depends on a limit on time. One that is too short costs only failovers (C) | `drill simulation`, which draws four of the six |
 | No wrong wall clock, at a start or later, makes a cell that a server stamped expire early. A minority of them, or a short jump of all, changes no timestamp either, whoever is heard first. A takeover keeps the cluster's time (D) | `RunningTimeTest`, also with file nodes; `AnchoredClocksTest`, `ClocksOfRequestsTest`, `TimeRuleTest`, `WrongClockTest`, `ClusterClockTest`; `ColdStartRun` and `StoppedClocksRun`, in every plain seed of `drill simulation` |
 | A value of 10 MB is taken by a server with a heap of 256 MB, and a row of up to 256 MB is read as of one instant. What could never fit is refused with a clear error (C, D) | `drill hostile`; `CutRowTest` and `WideRowInstantTest`, with far smaller rows |
-| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The open bugs [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
+| Through a gateway each attempt keeps the promises above, and [a retry is a new write](../docs/using/bigtable.md#promises-and-what-a-retry-does-to-them). Predicates and appends are atomic across gateways. What is not supported is refused by name, and no request ends a gateway (C) | `drill chaos --gateway`, which passed one run just after [its fix](bugs/full-gateway-drops-answers.md); `drill witness --gateways`; the gateway's `RackLossTest`, `MutationsTest`, `UnsupportedTest` and `HostileCallerTest`. The open bugs [K18](bugs/abandoned-attempt-lands-after-its-retry.md) and [G12](bugs/retried-put-replaces-a-later-append.md) come of retries, and [G6](bugs/small-changes-to-large-rows-are-refused.md) refuses valid changes |
 | HDFS keeps the same contract of storage, and acknowledges nothing that is on fewer than two disks, or in one rack of three (C, S) | `HdfsStorageTest`, `HdfsFaultTest`, `HdfsRestartTest`, `HdfsRacksTest`; `drill storage`, `drill zombie` and `drill power-loss --bad-disk` with `--storage hdfs` |
 | `/ready` answers 200 only while a node can do its work. A bad key or value in a configuration file stops the node (C) | `HttpPortTest`, `SecureClusterTest`, `NodeOptionsTest` |
 | The promises also hold on three and four racks, with suspended servers, disks that are mounted late, large values beside slow readers, queued alterations, reused tokens and interrupted scans (B, C) | `drill chaos` with [`--racks` and `--extras`](decisions/chaos-extras.md) |

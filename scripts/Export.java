@@ -1,6 +1,6 @@
 // Exports every table of a cluster of 0c425d1a, whose own export drops timestamps. It runs on that
 // build: OLD_CHECKOUT/dev java /path/to/Export.java HOST:PORT,HOST:PORT /new/folder
-// See docs/upgrading.md.
+// See docs/operating/upgrading.md.
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;

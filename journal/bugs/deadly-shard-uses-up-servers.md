@@ -39,7 +39,7 @@ Undoing that is one constant, `CRASHES_OF_A_CULPRIT`. We judged the old bug to b
 | seen | with real processes | only in tests that play the culprit |
 | offline | that shard, until a server is started | all shards, until servers are started |
 
-The last row speaks for the old rule. An operator who restarts dead servers, as [deploying.md](../../docs/operations.md#machines) asks, is left with neither.
+The last row speaks for the old rule. An operator who restarts dead servers, as [deploying.md](../../docs/operating/operations.md#machines) asks, is left with neither.
 
 ## What is left to try
 

@@ -22,6 +22,6 @@ Take a server that has acknowledged no write for some seconds. In one history a 
 Up to that moment the server and the coordinator have seen the same. The second must end in an eviction, or its shards stay offline. So for any limit there is a flood just long enough to cause one.
 
 Only the limit can be chosen. Asking for *more* than half of the servers to be fine would pass the test below, but a rack of two that was cut off from the file nodes would then keep its shards, and their writes would wait.
-A longer limit would make every cut-off server's clients wait that much longer. A needless eviction costs a second or so and loses nothing, so neither change was made. [`--stall-ms`](../../docs/configuration.md#limits-on-time) sets the limit.
+A longer limit would make every cut-off server's clients wait that much longer. A needless eviction costs a second or so and loses nothing, so neither change was made. [`--stall-ms`](../../docs/operating/configuration.md#limits-on-time) sets the limit.
 
 **Test.** `FailureDetectionTest.twoServersOfFourWhoseLogsAFloodHoldsUpForSecondsAreNotEvicted` shows it, and is marked as a known bug.

@@ -31,7 +31,7 @@ A local cluster's NameNode vouches for itself.
 
 `HdfsDefaultsTest` has four cases, and all four failed without the fix.
 
-`drill rack-loss --shape tiny --seed 7`, with real processes on three busy cores, and Hadoop's defaults for all the settings that bear on time in [deploying.md](../../docs/hdfs.md):
+`drill rack-loss --shape tiny --seed 7`, with real processes on three busy cores, and Hadoop's defaults for all the settings that bear on time in [deploying.md](../../docs/operating/hdfs.md):
 
 | cluster | | shards back after the fault | healthy servers evicted | longest request to a healthy server |
 |---|---|---|---|---|

@@ -12,7 +12,7 @@ On an HDFS of three DataNodes, the disk of one hung while its process lived. Wri
 |---|---|
 | 3 DataNodes, Hadoop's defaults | Every shard was offline for 102 s, until the disk was healed |
 | the same again | A healthy server was evicted, and its shards were away for 53 s |
-| 3 DataNodes, [our advised settings](../../docs/hdfs.md) | Every client waited 18 to 23 s, the coordinator was deposed, and a snapshot failed |
+| 3 DataNodes, [our advised settings](../../docs/operating/hdfs.md) | Every client waited 18 to 23 s, the coordinator was deposed, and a snapshot failed |
 | 3 DataNodes, one of them paused instead | No request took over 4 s |
 | 6 DataNodes, either settings | No request took 5 s |
 

@@ -11,7 +11,7 @@ No loss was seen. In one run the slow disk was then healed, and a coordinator wa
 
 ## The cause
 
-Every write needs both living DataNodes. They are [advised](../../docs/deploying.md) to give up on each other after 3 s (`dfs.client.socket-timeout`), so that a lost rack's logs can be fenced in seconds.
+Every write needs both living DataNodes. They are [advised](../../docs/operating/deploying.md) to give up on each other after 3 s (`dfs.client.socket-timeout`), so that a lost rack's logs can be fenced in seconds.
 A DataNode that waits for its disk passes nothing on, so the next one gives up, and the segment is broken. A log then needs a new segment, which meets the same disk. A coordinator resigns when its log has not answered for 10 s.
 The test shows the broken segment. We did not trace each step with real processes.
 

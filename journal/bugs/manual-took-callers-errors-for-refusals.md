@@ -6,7 +6,7 @@ Found by: a tester of the clients, with real processes and Google's Java client.
 
 ## How it showed
 
-[The manual](../../docs/bigtable.md) named four codes after which a write may have been applied, and said that after any other it was not. A program that believed this could count or append twice.
+[The manual](../../docs/using/bigtable.md) named four codes after which a write may have been applied, and said that after any other it was not. A program that believed this could count or append twice.
 
 - With the manual's own recipe for TLS, three appends of three to a value of 5 MB ended with `RESOURCE_EXHAUSTED`, and all were applied. That needed no fault.
 - Behind a proxy that closed connections in the ordinary way, 96 increments in 20 s ended with `UNKNOWN` and were applied.

@@ -1,6 +1,6 @@
 # Two old disks look like a shorter log
 
-Id: K34. Status: fixed, but for writes that are not yet on record. [That rest](#what-is-left) is stated in [the fault model](../../docs/fault-model.md#what-no-system-could-do).
+Id: K34. Status: fixed, but for writes that are not yet on record. [That rest](#what-is-left) is stated in [the fault model](../../docs/using/fault-model.md#what-no-system-could-do).
 
 Found by: a review, by reading.
 

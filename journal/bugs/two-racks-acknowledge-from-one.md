@@ -1,6 +1,6 @@
 # A cluster of two racks acknowledges from one
 
-Id: K38. Status: no design cures it, so it is stated in [the fault model](../../docs/fault-model.md#what-no-system-could-do).
+Id: K38. Status: no design cures it, so it is stated in [the fault model](../../docs/using/fault-model.md#what-no-system-could-do).
 
 Found by: a review, by reading.
 

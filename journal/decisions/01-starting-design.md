@@ -1,6 +1,6 @@
 # The choices that we started from
 
-These come from [docs/design.md](../../docs/design.md). They were reasoned and reviewed before any code existed; the
+These come from [docs/internals/design.md](../../docs/internals/design.md). They were reasoned and reviewed before any code existed; the
 alternatives were not built, unless another entry says so.
 
 | choice | alternatives | why |

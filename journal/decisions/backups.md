@@ -1,6 +1,6 @@
 # Backups
 
-**The problem.** The only backup was an export: text, eleven times the data's size, and of no single moment. [docs/backups.md](../../docs/backups.md) describes the result.
+**The problem.** The only backup was an export: text, eleven times the data's size, and of no single moment. [docs/operating/backups.md](../../docs/operating/backups.md) describes the result.
 A backup is a snapshot whose files are copied out. A restore copies them in as a snapshot, and ends with a clone's steps.
 
 ## Who does what

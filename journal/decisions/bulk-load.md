@@ -1,6 +1,6 @@
 # Bulk loads
 
-**The problem.** `import` sends every cell through the log, a memtable and a flush, and a failure leaves part of it in. [docs/bulk-load.md](../../docs/bulk-load.md) describes the result.
+**The problem.** `import` sends every cell through the log, a memtable and a flush, and a failure leaves part of it in. [docs/using/bulk-load.md](../../docs/using/bulk-load.md) describes the result.
 
 ## Who writes the files
 

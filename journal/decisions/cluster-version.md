@@ -1,7 +1,7 @@
 # One cluster version
 
 **The problem.** A folder's number had to equal the build's, so any change of a format made stored data unreadable. Calls had no version at all: an old server would ignore a new condition or a reversed scan, and answer wrongly.
-[docs/upgrading.md](../../docs/upgrading.md) describes the result. As in Kafka and CockroachDB, there is one ordered number, and it gates what a node sends, never what it accepts.
+[docs/operating/upgrading.md](../../docs/operating/upgrading.md) describes the result. As in Kafka and CockroachDB, there is one ordered number, and it gates what a node sends, never what it accepts.
 
 ## Where the active version lies
 

@@ -2,7 +2,7 @@
 
 The [first runs on separate machines](../runs/promise-separate-machines.md) used a copied folder of jars and a hand-written loop of `refloat run`,
 with no start-up cache and heaps that grew as they were used. That would not do for 600 servers. How to use what replaced it is in
-[docs/deploying.md](../../docs/deploying.md). Options that are not in bold were reasoned about and not built.
+[docs/operating/deploying.md](../../docs/operating/deploying.md). Options that are not in bold were reasoned about and not built.
 
 **Who starts the nodes.** Several nodes in one JVM would share pauses and deaths. A daemon would be one more thing to die, and a way to run
 commands from afar. **`machine up` is the local cluster's launcher with another `Site`**: the same way of finding, starting and stopping processes,

@@ -14,7 +14,7 @@ because no shard may stay offline for want of one. It is then emptied again, wit
 **Rolling back.** It would have been simplest to drop the mark and leave the rest to the balancer. But an operation that is rolled back should leave no trace, and the balancer may be off. So the mark lists the shards that the server had,
 and the undo moves them back. Each gets one try, since a server is often drained because it ails, and an undo must end. `CrashAtEveryRecordTest` crashes the coordinator at every record of this, with a cancel or a death after each.
 
-**Every node in turn.** `refloat drill rolling-restart` follows [the procedure](../../docs/operations.md#restarting-every-node) under load. On an eight-core machine, with 13 nodes, 200 shards and 2,700 requests a second,
+**Every node in turn.** `refloat drill rolling-restart` follows [the procedure](../../docs/operating/operations.md#restarting-every-node) under load. On an eight-core machine, with 13 nodes, 200 shards and 2,700 requests a second,
 no request failed and no shard needed a recovery. The other roles needed no new code.
 
 | while restarting | seconds | p99, ms | longest, ms |

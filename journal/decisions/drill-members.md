@@ -2,7 +2,7 @@
 
 The `full` shape needs 2 million writes a second, far more than one process can offer. `rack-loss` was also tied to
 one machine: it sent the signals, read `/proc`, and shared a clock with the coordinator. A minute at full size is costly, so
-the drill had to fail early, never hang, and give its figures before the long scan. [docs/deploying.md](../../docs/deploying.md) has the commands.
+the drill had to fail early, never hang, and give its figures before the long scan. [docs/operating/deploying.md](../../docs/operating/deploying.md) has the commands.
 
 ## One script, and a team of one
 

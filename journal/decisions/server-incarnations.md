@@ -1,6 +1,6 @@
 # A server gives up rather than repairs
 
-Most of the server's hazards (3, 5, 6 and 12 in docs/hazards.md) are a server that carried on after something failed.
+Most of the server's hazards (3, 5, 6 and 12 in docs/internals/hazards.md) are a server that carried on after something failed.
 All of this was decided by reasoning; the alternatives were not built.
 
 ## One way to fail

@@ -91,7 +91,7 @@ backlog. There were 160 file nodes and not 600, and 20 clients. Each cluster was
 would have begun. The coordinators and catalog members had machines of their own; to lose the leaders, their two machines were cut off with the rack.
 `ok` in a result covers the promises only: evictions and waits are figures to be read.
 
-[docs/deploying.md](../../docs/deploying.md) says how to start the machines and cause the fault. The load machines each ran
+[docs/operating/deploying.md](../../docs/operating/deploying.md) says how to start the machines and cause the fault. The load machines each ran
 
     refloat drill rack-loss --fault outside --lose-rack lost --cluster $COORDINATORS --catalog $CATALOG \
         --shape full --servers 600 --members $MEMBERS --member $I --seed 7021 --warm-up 40s --json
@@ -323,7 +323,7 @@ Seed 3 is from before locators were recorded and copies placed in copysets. [The
 ## On HDFS
 
 `./refloat drill rack-loss --shape small --storage hdfs` loses three of twelve servers with 256 MB of log each, and their three DataNodes, under 10,000 writes a
-second. Hadoop 3.5.0 had [the settings that we advise](../../docs/hdfs.md), except that DataNodes were stale after 3 s and not 2; these runs led to that change (see below). These runs took turns with runs on the file service, on an idle machine of 32 cores, at `60482ce`.
+second. Hadoop 3.5.0 had [the settings that we advise](../../docs/operating/hdfs.md), except that DataNodes were stale after 3 s and not 2; these runs led to that change (see below). These runs took turns with runs on the file service, on an idle machine of 32 cores, at `60482ce`.
 Each checked 13.4 million acknowledged writes, found nothing wrong, and evicted no healthy server. Times are in seconds.
 
 | storage | fault | seed | **from detection** | from the fault | of which the fence | bystanders' longest wait |
@@ -425,7 +425,7 @@ own client the binding is `io.refloat.ycsb.RefloatBinding`, with the jars in a r
 
     ./dev mvn -pl gateway -am package -Dtest=GatewayCostBenchmark     # prints to clients/gateway/target/surefire-reports
 
-One eight-core machine ran three servers, the file service, [a gateway](../../docs/bigtable.md) and the callers. Rows have one value of 100 bytes. Reads are uneven over 200,000 rows that are in memory, every value that is read is checked, and writes go to new rows.
+One eight-core machine ran three servers, the file service, [a gateway](../../docs/using/bigtable.md) and the callers. Rows have one value of 100 bytes. Reads are uneven over 200,000 rows that are in memory, every value that is read is checked, and writes go to new rows.
 Each pair of figures is two runs of 5 s, after one to warm up. The callers use either our client, or Google's Java client and the gateway.
 
 | work | our client: rows a second | through the gateway | our client: median, ms | through the gateway | gateway's processor time for a row, µs |

@@ -27,7 +27,7 @@ So were the late changes: commands sent off the core, the detector's tick, and w
 
 - **A new way past 60 s, from reading.** `Patience` leaves an open with its server for as long as that reports any progress and over a third of the servers have
   opens. That saves a recovery that is slow everywhere. But if one of two remaining racks has a very slow link, its heirs now keep shards that they would have lost
-  after 30 s. Splitters that all creep are likewise waited for without a limit. It is listed among [the limits](../../docs/fault-model.md), and was not tried.
+  after 30 s. Splitters that all creep are likewise waited for without a limit. It is listed among [the limits](../../docs/using/fault-model.md), and was not tried.
 - **No random fault met the beat, or a map in pages.** Chaos and the simulation have one busy client and a small map.
 
 ## Fault tests that were changed

@@ -54,7 +54,7 @@ They started in 26.5 and 28.6 s, and their longest outages were 62.3 and 63.9 s.
 
 ## What is newly promised, and what no check exercises
 
-[guarantees.md](../../docs/guarantees.md) and [data-model.md](../../docs/data-model.md) restate the older promises. We narrowed six statements:
+[guarantees.md](../../docs/using/guarantees.md) and [data-model.md](../../docs/using/data-model.md) restate the older promises. We narrowed six statements:
 clocks that jump can give wrong timestamps; a restored cell can expire early; a scan in pieces reads no row at one instant; the 60 s need processors; a new client needs a coordinator; and a range delete is atomic across rows too.
 
 The record's load passes through the new paths for requests and recovery: frames, packed rows, the clock's round before a write, handovers, early commands and seals before the verdict. It has none of the new kinds of request.

@@ -188,5 +188,5 @@ during a takeover and 1,609 during an operation. Power cuts took back 12,000 uns
   left its mark in the logs of most runs, without failing them.
 - For 2,366 of the 7,200 s the faults left too little to serve with, and outages were excused.
 - The machine was less busy for the last two commits, so not all of the fall in the longest wait need be the fixes'.
-- The [known limits on time](../../docs/fault-model.md) are not aimed at. Nor are the 30 s restart, the stuck lock or
+- The [known limits on time](../../docs/using/fault-model.md) are not aimed at. Nor are the 30 s restart, the stuck lock or
   recovery at scale, which have drills of their own.

@@ -27,7 +27,7 @@ keep four cores busy with compiling for most of a minute: after 90 s the optimis
 then sends every hot path back to it, since it is the first time that these servers meet an inherited run.
 
 So a cluster with no idle cores does not recover in a second, and may not catch up at all until its load falls. No write was lost in that
-run and no request failed, but one waited 36 s. [docs/deploying.md](../../docs/deploying.md) asks for a third of the cores to be idle.
+run and no request failed, but one waited 36 s. [docs/operating/deploying.md](../../docs/operating/deploying.md) asks for a third of the cores to be idle.
 
 Two cores a server made the full cluster 1,484 cores and not 832. But building the backlog is bound by the doomed servers' processors, and
 with twice the cores it took 100 s and not 260. A run fell from a planned 10 minutes to 4, and so cost less than the smaller one would have.

@@ -3,7 +3,7 @@ package io.refloat.environment;
 /**
  * One number for all that a cluster's nodes store and send to each other. Code asks a {@link
  * VersionGate} before it writes or sends what a version introduced, and never before it reads it.
- * docs/formats.md says how to add one.
+ * docs/internals/formats.md says how to add one.
  */
 public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** The release eca08f7b, whose data every build reads. On HDFS its mark was 4, so none is 4. */
@@ -12,13 +12,13 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** From this one on, a cluster is upgraded without stopping. */
   public static final ClusterVersion ROLLING_UPGRADES = new ClusterVersion(5);
 
-  /** docs/formats.md lists what this adds. */
+  /** docs/internals/formats.md lists what this adds. */
   public static final ClusterVersion V6 = new ClusterVersion(6);
 
-  /** docs/formats.md lists what this adds. */
+  /** docs/internals/formats.md lists what this adds. */
   public static final ClusterVersion V7 = new ClusterVersion(7);
 
-  /** docs/formats.md lists what this adds. */
+  /** docs/internals/formats.md lists what this adds. */
   public static final ClusterVersion V8 = new ClusterVersion(8);
 
   /** The newest that this build supports. */

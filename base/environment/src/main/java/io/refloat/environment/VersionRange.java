@@ -22,7 +22,9 @@ public record VersionRange(ClusterVersion oldest, ClusterVersion newest) {
             tooOld ? "old" : "new",
             this,
             active,
-            tooOld ? "Give it a newer build" : "Upgrade the cluster first (see docs/upgrading.md)");
+            tooOld
+                ? "Give it a newer build"
+                : "Upgrade the cluster first (see docs/operating/upgrading.md)");
   }
 
   @Override

@@ -155,7 +155,7 @@ final class ClusterGuard implements ServerInterceptor {
         return mismatch(
             "that node is too old: it runs a build from before cluster version "
                 + ClusterVersion.ROLLING_UPGRADES
-                + ". Stop every node, and start them all with a newer one (see docs/upgrading.md)");
+                + ". Stop every node, and start them all with a newer one (see docs/operating/upgrading.md)");
       }
       long theirs = idIn(trailers, CLUSTER);
       Status refusal = new WrongClusterException(peer, theirs, binding.id()).toStatus();

@@ -95,7 +95,7 @@ class SecureGatewayTest {
     return new ObjectMapper().readTree(output);
   }
 
-  /** As docs/bigtable.md shows it. */
+  /** As docs/using/bigtable.md shows it. */
   private static ManagedChannel channelOf(AccessRole role) throws IOException {
     File tls = LocalCluster.credentials(folder, role).orElseThrow().toFile();
     return channelWith(

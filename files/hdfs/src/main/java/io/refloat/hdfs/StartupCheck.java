@@ -86,7 +86,7 @@ final class StartupCheck {
     } catch (IOException e) {
       throw new IOException(
           "a scratch log cannot be fenced, so no dead server's could, and Refloat does not run."
-              + " See docs/hdfs.md on a secured HDFS. The cause: "
+              + " See docs/operating/hdfs.md on a secured HDFS. The cause: "
               + e.getMessage(),
           e);
     }

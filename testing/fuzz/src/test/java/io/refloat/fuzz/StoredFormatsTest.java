@@ -33,7 +33,7 @@ class StoredFormatsTest {
 
     assertThat("%d, %08x".formatted(ClusterVersion.NEWEST.number(), found.getValue()))
         .as(
-            "%s: if its encoding has changed, and not just its samples, add a cluster version (docs/formats.md)",
+            "%s: if its encoding has changed, and not just its samples, add a cluster version (docs/internals/formats.md)",
             stored)
         .isEqualTo(format + ", " + checksum);
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** Generates docs/options.md from the commands, and fails if the page differs. */
+/** Generates docs/operating/options.md from the commands, and fails if the page differs. */
 class OptionsPageTest {
   private static final String INTRODUCTION =
       """
@@ -31,8 +31,8 @@ class OptionsPageTest {
   void thePageListsEveryOptionOfEveryRole() throws IOException {
     Path generated = Files.writeString(Path.of("target/options.md"), page()).toAbsolutePath();
 
-    assertThat(Path.of("../../docs/options.md"))
-        .as("the options have changed; copy %s to docs", generated)
+    assertThat(Path.of("../../docs/operating/options.md"))
+        .as("the options have changed; copy %s to docs/operating", generated)
         .hasSameTextualContentAs(generated);
   }
 

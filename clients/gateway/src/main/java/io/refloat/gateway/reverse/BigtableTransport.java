@@ -35,9 +35,9 @@ import java.util.stream.IntStream;
 
 /**
  * Sends each request once, as Bigtable's, to the gateways in turn. It takes from an error only what
- * docs/bigtable.md promises, so that a drill's record checks those promises. So it sends a call
- * again only if a full gateway says that it has not begun it, and within the time that the first
- * had.
+ * docs/using/bigtable.md promises, so that a drill's record checks those promises. So it sends a
+ * call again only if a full gateway says that it has not begun it, and within the time that the
+ * first had.
  */
 public final class BigtableTransport implements RowTransport {
   /** Few enough that a long scan is many calls, and enough that one call spans shards. */

@@ -43,7 +43,7 @@ public final class FolderFormat {
     var found = new ClusterVersion(number.getAsInt());
     if (ClusterVersion.OLDEST_STORED.isAfter(found)) {
       throw new IllegalStateException(
-          ("%s holds data of format %s, which must be migrated (see docs/upgrading.md). Nothing was"
+          ("%s holds data of format %s, which must be migrated (see docs/operating/upgrading.md). Nothing was"
                   + " changed. If no build has changed, the file `format` has been lost: copy it"
                   + " from another node's folder")
               .formatted(folder, found));

@@ -191,7 +191,7 @@ public final class SegmentRecovery {
     return new StorageException(
         Reason.CORRUPT,
         ("HDFS itself has closed the segment %s of %s, and may have cut it to its shortest copy. Set"
-                + " dfs.namenode.lease-hard-limit-sec on the NameNode as docs/hdfs.md says, so that"
+                + " dfs.namenode.lease-hard-limit-sec on the NameNode as docs/operating/hdfs.md says, so that"
                 + " this does not recur. Nothing is missing unless a DataNode had restarted with an"
                 + " old or damaged disk. To go on: %s")
             .formatted(segment.name(), log.name(), log.howToAcceptLoss()));

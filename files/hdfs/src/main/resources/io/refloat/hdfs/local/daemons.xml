@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The NameNode and DataNodes of a local cluster. docs/hdfs.md explains the first group. -->
+<!-- The NameNode and DataNodes of a local cluster. docs/operating/hdfs.md explains the first group. -->
 <configuration>
   <!-- What any HDFS needs, for a lost rack's logs to be fenced in seconds. -->
   <property><name>dfs.heartbeat.interval</name><value>1s</value></property>

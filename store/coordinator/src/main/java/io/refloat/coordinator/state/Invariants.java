@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Checks an {@link ClusterImage} for the states that would need a human, as listed at the end of
- * docs/hazards.md. It looks at every shard and file, so it does not belong on the core's thread.
+ * docs/internals/hazards.md. It looks at every shard and file, so it does not belong on the core's
+ * thread.
  */
 public final class Invariants {
   private final ClusterImage image;

@@ -13,10 +13,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Measures blackout as docs/design.md defines it. A shard is back once it has returned a write that
- * was acknowledged before the fault, answered a short scan and acknowledged a check-and-put. All
- * three are recorded, so a wrong answer is a violation. They may be probed again and again, by one
- * thread at a time.
+ * Measures blackout as docs/internals/design.md defines it. A shard is back once it has returned a
+ * write that was acknowledged before the fault, answered a short scan and acknowledged a
+ * check-and-put. All three are recorded, so a wrong answer is a violation. They may be probed again
+ * and again, by one thread at a time.
  */
 public final class Canaries {
   private final Requests requests;

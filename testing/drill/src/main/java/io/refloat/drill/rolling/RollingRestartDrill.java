@@ -26,8 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Follows docs/operations.md through a restart of every node, one at a time, under load. No request
- * may fail. It ends when the balancer has given the last server its share again.
+ * Follows docs/operating/operations.md through a restart of every node, one at a time, under load.
+ * No request may fail. It ends when the balancer has given the last server its share again.
  *
  * @param newBuild the {@code refloat} command of a build, for a {@link RollingUpgrade} instead
  */

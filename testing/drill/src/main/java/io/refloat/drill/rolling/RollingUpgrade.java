@@ -19,8 +19,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Follows docs/upgrading.md from this build to another, rack by rack: forward, back, forward again,
- * and through finalizing. A rack is lost while the builds are mixed, and again at the end.
+ * Follows docs/operating/upgrading.md from this build to another, rack by rack: forward, back,
+ * forward again, and through finalizing. A rack is lost while the builds are mixed, and again at
+ * the end.
  */
 final class RollingUpgrade {
   private final DrillRun run;

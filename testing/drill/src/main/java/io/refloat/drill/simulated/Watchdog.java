@@ -25,7 +25,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
-/** Checks the invariants at the end of docs/hazards.md, while a run goes on and when it is over. */
+/**
+ * Checks the invariants at the end of docs/internals/hazards.md, while a run goes on and when it is
+ * over.
+ */
 final class Watchdog {
   private static final Duration EVERY = Duration.ofMillis(100);
   private static final Duration ANSWER_WITHIN = Duration.ofMillis(300);

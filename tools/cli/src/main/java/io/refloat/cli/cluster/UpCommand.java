@@ -154,7 +154,7 @@ final class UpCommand extends Subcommand {
   private static String describeGateway(LocalCluster local) {
     String how =
         local.credentials(AccessRole.NODE).isPresent()
-            ? "\nBigtable's clients connect to %s, with TLS as docs/bigtable.md shows"
+            ? "\nBigtable's clients connect to %s, with TLS as docs/using/bigtable.md shows"
             : "\nFor Bigtable's clients: export BIGTABLE_EMULATOR_HOST=%s";
     return local.layout().gateways().stream().findFirst().map(how::formatted).orElse("");
   }

@@ -303,9 +303,9 @@ class SecureClusterTest {
         List.of(
             "deploy/alerts.yml",
             "deploy/grafana-dashboard.json",
-            "docs/alerts.md",
-            "docs/monitoring.md",
-            "docs/operations.md")) {
+            "docs/operating/alerts.md",
+            "docs/operating/monitoring.md",
+            "docs/operating/operations.md")) {
       List<String> named = metricsIn(Files.readString(Path.of("../..", file), UTF_8)).toList();
       assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
     }
@@ -320,7 +320,7 @@ class SecureClusterTest {
             .map(alert -> "### " + alert.group(1) + "\n")
             .toList();
 
-    assertThat(Files.readString(Path.of("../../docs/alerts.md"))).contains(alerts);
+    assertThat(Files.readString(Path.of("../../docs/operating/alerts.md"))).contains(alerts);
   }
 
   /** One election may raise the term by a thousand. */

@@ -607,7 +607,7 @@ class StoreCommandsTest {
 
   @Test
   void theTourOfTheClientRuns() throws Exception {
-    assertThat(runExample("Tour.java", "docs/java-client.md"))
+    assertThat(runExample("Tour.java", "docs/using/java-client.md"))
         .contains("claimed: true", "versions: 2", "last: host-2")
         .endsWith("refused: INVALID, with the effect NONE\n");
   }
