@@ -5,6 +5,8 @@ the README, [deploying.md](../docs/operating/deploying.md), [operations.md](../d
 The [latest check](runs/promise-check-last-round.md) is against [the list as it stood at `0c425d1a`](runs/promises-at-0c425d1a.md).
 Where a promise is still broken, the [known issues](../docs/known-issues.md) say so.
 
+Users have [the guarantees](../docs/using/guarantees.md) and [the manual's fault model](../docs/using/fault-model.md), which wins where it differs from the section below.
+
 ## The fault model
 
 Every promise holds through any number of crashes, pauses, partitions and power cuts of any nodes, through messages
