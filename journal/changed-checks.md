@@ -267,3 +267,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `MonthsSimulation`, the block cache's keys | Counted them, and failed by chance, at 337 rising to 386. The cache is bounded in bytes, and runs now have smaller blocks than files. Over 40 days the unchanged check passes, and the count wanders between 256 and 400 from the second day on | Counts only the keys beyond those of cached blocks | An independent reader rejected leaving them out as weaker, and proposed this. It has not read the result |
 | `SchedulingTest.aLargeReadDoesNotWaitOut…` | One seed; slow confirmations, which no longer make a backlog | Three seeds; slow fetches. The same backlog and limit | Awaits a verdict. [Why](bugs/large-reads-hold-up-other-tables.md#a-test-that-passed-by-its-seed) |
 | `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | The same assertions, on every page that got a metric or an alert from it |
+| `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | Awaits a verdict. The old limit demanded the bug |

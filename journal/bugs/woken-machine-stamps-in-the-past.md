@@ -72,6 +72,9 @@ Looking for neighbours, we found two more. A read showed a cell that had expired
 Now one rule covers writes, bulk loads and reads that need the time (`HostStopCheck`). A clock of another rack must have agreed since the request came. Otherwise every known machine is asked, and all but one must be heard, or two must be ahead, which are then followed.
 One may stay unheard, since it would outvote nobody (case 3 below). So one dead machine holds nothing up. If more are silent, the write waits for an append, which shows that its network is up, and gives them 2 s more. They are then given up until they answer.
 
+At first those were asked only once a second. The independent reader broke that within minutes: a cut heals during the stop, and the first write is 45 s behind though they would have answered at once.
+So every request still asks them, and waits 100 ms. That is the price while two listed machines are silent and no other rack answers. It ends when their servers are evicted, but a silent coordinator stays listed.
+
 | option for a cluster of one rack | each round costs | verdict |
 |---|---|---|
 | The log's three file nodes | 3 calls | The bug |
@@ -92,7 +95,8 @@ Each case needs a hypervisor that hides the stop, and stops the client too.
    A longer wait would only move this case. They do not wait again until a witness has answered, which is tried every heartbeat.
 3. **Only one machine's clock ran on.** Against two that agree, it looks just as one that has leapt, until a wall clock bears it out.
 
-A server can ask only the machines that it knows, with a server, a coordinator or a file node. Catalog members keep no time. While no coordinator answers, it learns of no new server.
-One that is silent for 2 s after an append has succeeded counts as dead, as in case 2, and is asked again every second.
+A server can ask only the machines that it knows, with a server, a coordinator or a file node. While no coordinator answers, it learns of none that is new or has come back.
+Two kinds of machine could be asked and are not, which is a choice and no impossibility. Catalog members show no clock, and to wait for every node that was ever declared dead would cost each request 100 ms for good.
+One that is silent for 2 s after an append has succeeded counts as dead, as in case 2, and gets 100 ms from then on.
 
 All this takes the racks as they are named. Machines that share a host fail together, and so belong in one rack. If they are given two, nothing shows that, and they may also hold all three copies of a log.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * host.
  *
  * <p>Machines that stay silent while storage can be reached are given up until they answer again.
+ * They are still asked, but only with the short wait.
  */
 final class HostStopCheck {
   private final Witnesses witnesses;
@@ -49,7 +50,7 @@ final class HostStopCheck {
     this.anchored = anchored;
     this.environment = environment;
     this.timeouts = timeouts;
-    brief = new SharedRounds(() -> new Round(givenUp).run(timeouts.lag()), calls.afterTurn());
+    brief = new SharedRounds(this::askBriefly, calls.afterTurn());
     patient = new SharedRounds(this::askOrGiveUp, calls.afterTurn());
     refreshedNanos = environment.nanos();
     environment
@@ -76,23 +77,29 @@ final class HostStopCheck {
                     : reachesStorage.get().thenCompose(_ -> patient.join()));
   }
 
-  /** Keeps file nodes anchored, and finds those that were given up. Call it every heartbeat. */
+  /** Keeps file nodes anchored. Call it every heartbeat. */
   void refresh() {
     if (environment.since(refreshedNanos).compareTo(timeouts.late()) >= 0
-        && (!givenUp.isEmpty() || calls.asksAllOfStorage(anchored.anchors()))) {
+        && calls.asksAllOfStorage(anchored.anchors())) {
       refreshedNanos = environment.nanos();
-      environment.start("compare-all-clocks", () -> new Round(Set.of()).run(timeouts.late()));
+      environment.start("compare-all-clocks", () -> new Round().run(timeouts.late()));
     }
   }
 
+  private CompletableFuture<Boolean> askBriefly() {
+    var round = new Round();
+    return round
+        .run(timeouts.lag())
+        .thenApply(yes -> yes || (round.lacksOnlyThoseGivenUp() && round.followThoseAhead()));
+  }
+
   private CompletableFuture<Boolean> askOrGiveUp() {
-    var round = new Round(givenUp);
+    var round = new Round();
     return round.run(timeouts.clockSkew()).thenApply(yes -> yes || round.giveUpTheSilent());
   }
 
   private final class Round {
     private final LocalClock.State asked = anchored.now();
-    private final Set<String> leftOut;
     private final CompletableFuture<Boolean> heardEnough = new CompletableFuture<>();
 
     // Guarded by this.
@@ -101,14 +108,8 @@ final class HostStopCheck {
     private final List<ClockReading> readings = new ArrayList<>();
     private int unanswered;
 
-    Round(Set<String> leftOut) {
-      this.leftOut = Set.copyOf(leftOut);
-      unheard.removeAll(this.leftOut);
-    }
-
     CompletableFuture<Boolean> run(Duration patience) {
-      List<CompletableFuture<ClockReading>> answers =
-          calls.askEveryMachine(anchored.anchors(), leftOut);
+      List<CompletableFuture<ClockReading>> answers = calls.askEveryMachine(anchored.anchors());
       synchronized (this) {
         unanswered = answers.size() + 1;
       }
@@ -139,8 +140,11 @@ final class HostStopCheck {
             ahead.add(reading.machine());
           }
         }
-        isEnough = ahead.size() >= 2 || ahead.size() + unheard.size() < 2;
         isLast = --unanswered == 0;
+        isEnough =
+            ahead.size() >= 2
+                || cannotOutvote(unheard.size())
+                || (cannotOutvote(unanswered) && lacksOnlyThoseGivenUp());
       }
       if (isEnough || witnesses.hasAnotherRackAgreedSince(asked.monotonic())) {
         heardEnough.complete(true);
@@ -149,7 +153,16 @@ final class HostStopCheck {
       }
     }
 
-    private synchronized boolean followThoseAhead() {
+    synchronized boolean lacksOnlyThoseGivenUp() {
+      return cannotOutvote(unheard.stream().filter(it -> !givenUp.contains(it)).count());
+    }
+
+    /** Even if so many more turn out to be ahead. */
+    private boolean cannotOutvote(long more) {
+      return ahead.size() + more < 2;
+    }
+
+    synchronized boolean followThoseAhead() {
       return ahead.isEmpty() || witnesses.decideBy(asked, readings) || ahead.size() == 1;
     }
   }

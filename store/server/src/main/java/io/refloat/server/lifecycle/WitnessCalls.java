@@ -114,15 +114,12 @@ public final class WitnessCalls {
     return machines;
   }
 
-  List<CompletableFuture<ClockReading>> askEveryMachine(List<Anchor> anchors, Set<String> but) {
+  List<CompletableFuture<ClockReading>> askEveryMachine(List<Anchor> anchors) {
     int ofStorage = asksAllOfStorage(anchors) ? Integer.MAX_VALUE : ClockLimits.STORAGE_NODES_ASKED;
     var calls = new ArrayList<>(storage.readClocks(ofStorage));
-    told.getWitnessesList().stream()
-        .filter(it -> !but.contains(machineOf(it)))
-        .forEach(it -> calls.add(askServer(it)));
-    coordinators.stream()
-        .filter(it -> !but.contains(machineOf(it.toString())))
-        .forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    told.getWitnessesList()
+        .forEach(it -> calls.add(askEvenIfLost(Address.parse(it), HostingGrpc.getWitnessMethod())));
+    coordinators.forEach(it -> calls.add(askEvenIfLost(it, MembershipGrpc.getWitnessMethod())));
     return calls;
   }
 
@@ -172,6 +169,11 @@ public final class WitnessCalls {
       // It counts as silent, as it would after the wait.
       return CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
     }
+    return askEvenIfLost(node, method);
+  }
+
+  private CompletableFuture<ClockReading> askEvenIfLost(
+      Address node, MethodDescriptor<WitnessRequest, ClockReport> method) {
     return TimeWire.ask(network, node, method, environment, timeouts.clockSkew())
         .thenApply(
             reading -> {

@@ -72,6 +72,19 @@ class OneRackTest {
   }
 
   @Test
+  void soTheyAreIfThoseMachinesHadBeenGivenUpInACutThatHasHealed() {
+    wake(
+        Storage.WITHOUT_CLOCKS,
+        Duration.ZERO,
+        cluster -> {
+          ranOn(cluster).forEach(cluster.machines::cutFromTheOthers);
+          stampsTruly(cluster, cluster.table);
+        },
+        cluster -> cluster.simulation.links().heal(),
+        OneRackTest::stampsTruly);
+  }
+
+  @Test
   void aCellThatExpiredMeanwhileIsNotShown() {
     wake(
         Storage.ON_THE_SAME_MACHINES,
@@ -81,7 +94,7 @@ class OneRackTest {
   }
 
   @Test
-  void machinesThatStaySilentHoldUpOnlyOneWrite() {
+  void machinesThatStaySilentGetTheLongWaitOnlyOnce() {
     Simulation.run(
         1,
         simulation -> {
@@ -95,13 +108,24 @@ class OneRackTest {
             cluster.sleep(ofMillis(300));
             Duration began = simulation.elapsed();
             stampsTruly(cluster, cluster.table);
-            assertThat(simulation.elapsed().minus(began)).isLessThan(ofMillis(50));
+            assertThat(simulation.elapsed().minus(began))
+                .as("a put and a get")
+                .isLessThan(ofMillis(150));
           }
         });
   }
 
   private static void wake(
       Storage storage, Duration age, Script asItWakes, BiConsumer<Cluster, Table> check) {
+    wake(storage, age, _ -> {}, asItWakes, check);
+  }
+
+  private static void wake(
+      Storage storage,
+      Duration age,
+      Script beforeItStops,
+      Script asItWakes,
+      BiConsumer<Cluster, Table> check) {
     Simulation.run(
         1,
         simulation -> {
@@ -110,7 +134,9 @@ class OneRackTest {
           SimulatedNode client = simulation.node("client");
           Table table = cluster.machines.clientOn(client).table("t");
           stampsTruly(cluster, table);
+          stampsTruly(cluster, cluster.table);
           cluster.machines.all.forEach(Machine::killCoordinator);
+          beforeItStops.run(cluster);
 
           client.suspend();
           host.forEach(it -> it.processes().forEach(SimulatedNode::suspend));
