@@ -166,6 +166,7 @@ public final class ActiveCoordinator {
     for (Address address : coordinators) {
       if (shouldAsk(address)) {
         LocateRequest question = question(address);
+        long askedNanos = environment.nanos();
         Network.withoutThrowing(
                 () -> network.call(address, AdminGrpc.getLocateMethod(), question, LOCATE_TIMEOUT))
             .whenComplete(
@@ -173,6 +174,10 @@ public final class ActiveCoordinator {
                   lastTrouble =
                       failure == null ? "" : "; " + address + " gave " + describe(failure);
                   located(address, question, reply);
+                  // Or else a takeover before the next search would go unheard until then.
+                  if (reply != null && environment.since(askedNanos).compareTo(SEARCH_WHEN_WAITING) > 0) {
+                    search();
+                  }
                 });
       }
     }

@@ -1,5 +1,7 @@
 package io.refloat.simulation;
 
+import io.refloat.protocol.admin.LocateRequest;
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -88,6 +90,30 @@ class ActiveCoordinatorTest {
         });
   }
 
+  @Test
+  void aTakeoverJustAfterAStandbyHasStoppedHoldingAQuestionIsHeardAtOnce() {
+    for (int millis = 2_000; millis <= 2_400; millis += 20) {
+      Duration delay = ofMillis(millis);
+      Simulation.run(
+          1,
+          simulation -> {
+            var first = new Member(simulation, "a");
+            var second = new Member(simulation, "b");
+            first.generation = 1;
+            ActiveCoordinator coordinator = clientOf(simulation, first, second);
+            status(coordinator).get();
+            second.tookOver = new CompletableFuture<>();
+
+            first.node.pause();
+            CompletableFuture<ClusterStatus> pending = status(coordinator);
+            simulation.driver().sleep(delay);
+            second.generation = 2;
+            second.tookOver.complete(true);
+            assertThat(simulation.driver().await(pending, ofMillis(10)).getGeneration()).isEqualTo(2);
+          });
+    }
+  }
+
   private static void followsATakeover(Consumer<SimulatedNode> fault) {
     for (long seed = 0; seed < 50; seed++) {
       Simulation.run(
@@ -126,14 +152,25 @@ class ActiveCoordinatorTest {
     long generation;
     CompletableFuture<Boolean> answers = completedFuture(true);
 
+ /** Until then it holds questions. */
+ CompletableFuture<Boolean> tookOver = completedFuture(true);
+
     Member(Simulation simulation, String host) {
       node = simulation.node(host);
       address = new Address(host, 1);
       Routes routes =
           new Routes()
-              .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(locate()))
+              .add(AdminGrpc.getLocateMethod(), ask -> hold(ask).thenApply(_ -> locate()))
               .add(AdminGrpc.getGetStatusMethod(), _ -> answers.thenApply(_ -> status()));
       node.network().listen(address, routes);
+    }
+
+    private CompletableFuture<Boolean> hold(LocateRequest question) {
+      CompletableFuture<Boolean> over = tookOver.copy();
+      if (!over.isDone()) {
+        node.after(ofMillis(question.getWaitMillis()), () -> over.complete(false));
+      }
+      return over;
     }
 
     private LocateReply locate() {
