@@ -175,7 +175,8 @@ public final class ActiveCoordinator {
                       failure == null ? "" : "; " + address + " gave " + describe(failure);
                   located(address, question, reply);
                   // Or else a takeover before the next search would go unheard until then.
-                  if (reply != null && environment.since(askedNanos).compareTo(SEARCH_WHEN_WAITING) > 0) {
+                  if (reply != null
+                      && environment.since(askedNanos).compareTo(SEARCH_WHEN_WAITING) > 0) {
                     search();
                   }
                 });

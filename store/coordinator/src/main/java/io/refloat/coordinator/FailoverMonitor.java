@@ -56,6 +56,7 @@ final class FailoverMonitor implements AutoCloseable {
   private boolean isAnswering;
   private int refusals;
   private boolean hasBeenActive;
+  private long unfoundGeneration;
   private long unfoundSinceNanos;
 
   FailoverMonitor(
@@ -181,6 +182,9 @@ final class FailoverMonitor implements AutoCloseable {
   private void relieveIfUnfound(LocateReply reply) {
     boolean missed = seekers.takeMissed();
     if (!isAnswering || !reply.getActive() || !reply.getWithoutServers()) {
+      unfoundGeneration = 0;
+    } else if (unfoundGeneration != reply.getGeneration()) {
+      unfoundGeneration = reply.getGeneration();
       unfoundSinceNanos = environment.nanos();
     } else if (missed && environment.since(unfoundSinceNanos).compareTo(silence) >= 0) {
       log.warn(

@@ -10,6 +10,7 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,6 +122,29 @@ class SlowCoordinatorTest {
           cluster.sleep(Duration.ofMinutes(3));
 
           assertThat(cluster.status().getGeneration()).isLessThanOrEqualTo(generation + 1);
+          heal(cluster);
+        });
+  }
+
+  /** As on a starved machine, where a takeover would only add to the work. */
+  @Test
+  void whileEveryLogIsSlowItDoesNotGiveWayForABriefSilenceOfMostServers() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          cluster.servers.forEach(it -> it.logStalled = Duration.ofMillis(350));
+          cluster.coordinators.forEach(it -> slowDown(cluster, it, 350, 0));
+          cluster.sleep(Duration.ofSeconds(10));
+
+          pause(
+              cluster,
+              cluster.servers.stream().skip(1).map(it -> it.node).toList(),
+              Duration.ofSeconds(4));
+          cluster.sleep(Duration.ofSeconds(10));
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
           heal(cluster);
         });
   }

@@ -1,7 +1,5 @@
 package io.refloat.simulation;
 
-import io.refloat.protocol.admin.LocateRequest;
-import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -17,7 +15,9 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.LocateRequest;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -109,7 +109,8 @@ class ActiveCoordinatorTest {
             simulation.driver().sleep(delay);
             second.generation = 2;
             second.tookOver.complete(true);
-            assertThat(simulation.driver().await(pending, ofMillis(10)).getGeneration()).isEqualTo(2);
+            assertThat(simulation.driver().await(pending, ofMillis(10)).getGeneration())
+                .isEqualTo(2);
           });
     }
   }
@@ -152,8 +153,8 @@ class ActiveCoordinatorTest {
     long generation;
     CompletableFuture<Boolean> answers = completedFuture(true);
 
- /** Until then it holds questions. */
- CompletableFuture<Boolean> tookOver = completedFuture(true);
+    /** Until then it holds questions. */
+    CompletableFuture<Boolean> tookOver = completedFuture(true);
 
     Member(Simulation simulation, String host) {
       node = simulation.node(host);

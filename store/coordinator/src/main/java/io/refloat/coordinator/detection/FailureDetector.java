@@ -292,7 +292,8 @@ public final class FailureDetector {
     int neverReached = count(it -> it.isOnlyHeard(clock));
     return new Verdict(
         findDead(),
-        isolation.isCutOff(inTouch, neverReached, liveServers(), suspectsOwnLink(), clock));
+        isolation.isCutOff(
+            inTouch, neverReached, liveServers(), suspectsOwnLink(), slowdown, clock));
   }
 
   /**

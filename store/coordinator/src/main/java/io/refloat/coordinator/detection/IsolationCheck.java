@@ -33,8 +33,11 @@ final class IsolationCheck {
    * lost, or each coordinator in turn would lose the same servers behind their own firewalls.
    *
    * <p>Exactly half is enough, unless it {@code suspectsOwnLink}: that half may be on its own side.
+   *
+   * @param slowdown see {@link FailureDetector#slowdown}
    */
-  boolean isCutOff(int heard, int neverReached, int live, boolean suspectsOwnLink, long now) {
+  boolean isCutOff(
+      int heard, int neverReached, int live, boolean suspectsOwnLink, double slowdown, long now) {
     int others = live - neverReached - heard;
     if (suspectsOwnLink ? heard > others : heard >= others) {
       lastHeardMost = now;
@@ -44,7 +47,7 @@ final class IsolationCheck {
       lastHeardAnybody = now;
     }
     return hasHeardMost
-        ? now - lastHeardMost > timeouts.silence().toNanos()
+        ? now - lastHeardMost > (long) (slowdown * timeouts.silence().toNanos())
         : now - lastHeardAnybody > timeouts.giveUp().toNanos();
   }
 }
