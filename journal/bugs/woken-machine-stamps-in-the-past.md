@@ -73,13 +73,17 @@ Now one rule covers writes, bulk loads and reads that need the time (`HostStopCh
 One may stay unheard, since it would outvote nobody (case 3 below). So one dead machine holds nothing up. If more are silent, the write waits for an append, which shows that its network is up, and gives them 2 s more. They are then given up until they answer.
 
 At first those were asked only once a second. The independent reader broke that within minutes: a cut heals during the stop, and the first write is 45 s behind though they would have answered at once.
-So every request still asks them, and waits 100 ms. That is the price while two listed machines are silent and no other rack answers. It ends when their servers are evicted, but a silent coordinator stays listed.
+So every request still asks them, and waits 100 ms. That is the price while two listed machines are silent and no other rack answers. A connection that fails ends the wait at once.
+
+We then called it a choice not to ask catalog members, evicted servers and dead file nodes. But their clocks can tell, so they are asked too (`LastClocksTest`). Only a server that was both drained and evicted is left out.
+The same holds for two racks, of which one may just have died, and for a lone machine whose catalog members run elsewhere. That last case has no test.
+A file node's anchor lapses after a minute's silence, so the last one is kept, and counts again if it shows more of a lead than drift explains (`LastAnchors`).
 
 | option for a cluster of one rack | each round costs | verdict |
 |---|---|---|
 | The log's three file nodes | 3 calls | The bug |
 | A majority of the machines | Half of the next row | A host may hold the majority, and two that ran on are enough to tell |
-| Every server, coordinator and file node | A second round trip, and a call to each, shared by the requests that have gathered | **Taken.** Clusters of several racks, as the manual asks for, and those of one machine pay nothing |
+| Every node | A second round trip, and a call to each, shared by the requests that have gathered | **Taken.** Requests pay nothing while another rack answers, or in a cluster of one machine |
 
 The cure made `BystandersTest` fail at its seed, with 255 ms. A read had waited for an append, and then 100 ms for a witness in the lost zone, though the other had agreed. That wait was old, and other random draws had hidden it. A witness of another rack now decides alone, as a file node does.
 
@@ -95,8 +99,7 @@ Each case needs a hypervisor that hides the stop, and stops the client too.
    A longer wait would only move this case. They do not wait again until a witness has answered, which is tried every heartbeat.
 3. **Only one machine's clock ran on.** Against two that agree, it looks just as one that has leapt, until a wall clock bears it out.
 
-A server can ask only the machines that it knows, with a server, a coordinator or a file node. While no coordinator answers, it learns of none that is new or has come back.
-Two kinds of machine could be asked and are not, which is a choice and no impossibility. Catalog members show no clock, and to wait for every node that was ever declared dead would cost each request 100 ms for good.
+A server can ask only the machines that it knows, and a clock that it has never read shows it nothing. While no coordinator answers, it learns of no new server.
 One that is silent for 2 s after an append has succeeded counts as dead, as in case 2, and gets 100 ms from then on.
 
 All this takes the racks as they are named. Machines that share a host fail together, and so belong in one rack. If they are given two, nothing shows that, and they may also hold all three copies of a log.

@@ -39,6 +39,11 @@ public final class TimeWire {
     return at < 0 ? "" : machine.substring(at + IN.length());
   }
 
+  /** What a process shows that keeps no time. */
+  public static ClockReport unanchored(String machine, ProcessClocks clocks) {
+    return ClockReport.newBuilder().setMachine(machine).setClocks(encode(clocks.read())).build();
+  }
+
   /** Asks a server or coordinator for its clocks. The reading is named by the address. */
   public static CompletableFuture<ClockReading> ask(
       Network network,

@@ -173,6 +173,11 @@ public interface SharedStorage extends AutoCloseable {
     return List.of();
   }
 
+  /** The same of every node that it knows, also those that hold no data or seem dead. */
+  default List<CompletableFuture<ClockReading>> readEveryClock() {
+    return readClocks(Integer.MAX_VALUE);
+  }
+
   /** Every node that is or may again be part of it. Storage that is not Refloat's own has none. */
   default List<StorageNode> nodes() {
     return List.of();

@@ -1,9 +1,11 @@
 package io.refloat.fileservice.catalog;
 
+import com.google.common.base.Suppliers;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.fileservice.catalog.client.LeaderRoute;
 import io.refloat.fileservice.catalog.raft.CatalogLeadership;
 import io.refloat.fileservice.catalog.raft.GroupView;
@@ -14,6 +16,8 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.NodeVersions;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
@@ -36,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +80,7 @@ public final class CatalogService {
 
   public void addTo(Routes routes) {
     NodeVersions.addTo(routes, network.version());
+    showClocks(routes);
     routes.add(CatalogAdminGrpc.getLocateMethod(), this::locateOnceLeading);
     addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
@@ -128,6 +134,15 @@ public final class CatalogService {
         CatalogGrpc.getAdvanceGenerationMethod(),
         Command.Builder::setAdvanceGeneration,
         AdvanceGenerationReply.class);
+  }
+
+  /** By the call that servers answer, for one that must ask every machine. */
+  private void showClocks(Routes routes) {
+    Supplier<ProcessClocks> clocks = Suppliers.memoize(() -> new ProcessClocks(environment));
+    String machine = TimeWire.machine(settings.address().host(), settings.rack());
+    routes.add(
+        HostingGrpc.getWitnessMethod(),
+        _ -> CompletableFuture.completedFuture(TimeWire.unanchored(machine, clocks.get())));
   }
 
   private <Q, R> void write(

@@ -366,6 +366,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public List<CompletableFuture<ClockReading>> readEveryClock() {
+    return nodes.clocks().readAll();
+  }
+
+  @Override
   public void close() {
     List.copyOf(writers).forEach(LogWriter::close);
     followed.close();

@@ -5,15 +5,20 @@ import static java.util.Comparator.comparing;
 import io.refloat.environment.clock.Bounds;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.clock.Clocks;
+import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.files.FollowReply;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reads the clocks of file nodes, for the cluster's time. Thread-safe. */
 final class NodeClocks {
@@ -23,11 +28,37 @@ final class NodeClocks {
     this.nodes = nodes;
   }
 
-  /** The calls are made on a thread of their own, since making a channel takes long. */
   List<CompletableFuture<ClockReading>> read(int most) {
+    return askEach(spread().stream().limit(most), this::ask);
+  }
+
+  /** With the dead, and the catalog's members. */
+  List<CompletableFuture<ClockReading>> readAll() {
+    var calls =
+        new ArrayList<>(
+            askEach(
+                nodes.catalogMembers().stream().sorted(comparing(Address::toString)),
+                this::askMember));
+    calls.addAll(
+        askEach(nodes.lastKnown().stream().sorted(comparing(FileNodeInfo::name)), this::ask));
+    return calls;
+  }
+
+  private CompletableFuture<ClockReading> askMember(Address member) {
+    return TimeWire.ask(
+        nodes.network(),
+        member,
+        HostingGrpc.getWitnessMethod(),
+        nodes.environment(),
+        nodes.timeouts().clockSkew());
+  }
+
+  /** The calls are made on a thread of their own, since making a channel takes long. */
+  private <N> List<CompletableFuture<ClockReading>> askEach(
+      Stream<N> whom, Function<N, CompletableFuture<ClockReading>> ask) {
     var begun = new CompletableFuture<Boolean>();
     List<CompletableFuture<ClockReading>> calls =
-        spread().stream().limit(most).map(node -> begun.thenCompose(_ -> ask(node))).toList();
+        whom.map(node -> begun.thenCompose(_ -> ask.apply(node))).toList();
     nodes.environment().start("read-clocks", () -> begun.complete(true));
     return calls;
   }

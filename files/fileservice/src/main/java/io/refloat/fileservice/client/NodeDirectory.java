@@ -197,6 +197,10 @@ final class NodeDirectory implements AutoCloseable {
     return call(node, CopiesGrpc.getFollowMethod(), nothing, timeout);
   }
 
+  Set<Address> catalogMembers() {
+    return catalog.members();
+  }
+
   NodeClocks clocks() {
     return clocks;
   }

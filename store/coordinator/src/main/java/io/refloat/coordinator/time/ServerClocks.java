@@ -41,6 +41,9 @@ final class ServerClocks {
   private WitnessChoice witnesses = new WitnessChoice(List.of());
   private long machinesOfTheEvicted;
 
+  /** One that is drained too has been taken away on purpose. */
+  private List<String> mayReturn = List.of();
+
   /** Any server that an earlier coordinator knew may be anchored. */
   ServerClocks(String machine, ClusterState state) {
     this.machine = machine;
@@ -95,12 +98,16 @@ final class ServerClocks {
             .filter(it -> state.servers().isLiving(it.incarnation()))
             .toList();
     witnesses = witnesses.among(alive);
-    machinesOfTheEvicted =
+    List<ServerState> evicted =
         anchored.values().stream()
             .filter(it -> !state.servers().isLiving(it.incarnation()))
-            .map(ServerClocks::machineOf)
-            .distinct()
-            .count();
+            .toList();
+    machinesOfTheEvicted = evicted.stream().map(ServerClocks::machineOf).distinct().count();
+    mayReturn =
+        evicted.stream()
+            .filter(it -> !state.directives().isDrained(it.name()))
+            .map(ServerClocks::nodeOf)
+            .toList();
   }
 
   /** Those that may be wrong or new, and a few that called last, on as many machines as can be. */
@@ -135,6 +142,9 @@ final class ServerClocks {
 
   void nameWitnesses(ServerState server, ClusterTime.Builder time) {
     time.addAllWitnesses(witnesses.of(server)).addAllNeighbours(witnesses.onTheMachineOf(server));
+    if (witnesses.areRacksFew()) {
+      time.addAllEvicted(mayReturn);
+    }
     time.setListsAll(witnesses.areAllOf(server) && machinesOfTheEvicted < 2);
   }
 }

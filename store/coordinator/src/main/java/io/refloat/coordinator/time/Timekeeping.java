@@ -62,10 +62,7 @@ public final class Timekeeping {
   public record Host(ProcessClocks clocks, String machine, Supplier<List<Address>> standbys) {
     /** What it shows while it keeps no time. */
     public ClockReport report() {
-      return ClockReport.newBuilder()
-          .setMachine(machine)
-          .setClocks(TimeWire.encode(clocks.read()))
-          .build();
+      return TimeWire.unanchored(machine, clocks);
     }
   }
 

@@ -59,6 +59,11 @@ final class WitnessChoice {
     return of(server).size() + onItsMachine >= live.size();
   }
 
+  /** Too few to outvote a host that holds its own rack, now or once a rack is lost. */
+  boolean areRacksFew() {
+    return racks.size() < 3;
+  }
+
   private List<String> choose(ServerState server) {
     List<ServerState> chosen = inOtherRacks(server);
     List<ServerState> near =
@@ -67,7 +72,7 @@ final class WitnessChoice {
             .toList();
     int wanted = IN_ITS_RACK + IN_OTHER_RACKS - chosen.size();
     near.stream()
-        .limit(machinesOf(chosen) < 2 ? Math.max(wanted, machinesOf(near)) : wanted)
+        .limit(areRacksFew() ? Math.max(wanted, machinesOf(near)) : wanted)
         .forEach(chosen::add);
     return repeatedMachinesLast(chosen).stream().map(it -> it.address().toString()).toList();
   }

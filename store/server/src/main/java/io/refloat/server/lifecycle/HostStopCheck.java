@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.AnchoredClock;
+import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import java.time.Duration;
@@ -28,11 +29,18 @@ import org.jspecify.annotations.Nullable;
  * They are still asked, but only with the short wait.
  */
 final class HostStopCheck {
+  /** More nodes are asked less often, but still well before their anchors lapse. */
+  private static final int NODES_PER_REFRESH = 8;
+
+  private static final int MOST_STRETCH = 20;
+
+  private final String machine;
   private final Witnesses witnesses;
   private final WitnessCalls calls;
   private final AnchoredClock anchored;
   private final Environment environment;
   private final Timeouts timeouts;
+  private final LastAnchors lastAnchors;
   private final SharedRounds brief;
   private final SharedRounds patient;
   private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
@@ -50,6 +58,8 @@ final class HostStopCheck {
     this.anchored = anchored;
     this.environment = environment;
     this.timeouts = timeouts;
+    machine = anchored.ownReading().machine();
+    lastAnchors = new LastAnchors(anchored, ClockLimits.of(timeouts));
     brief = new SharedRounds(this::askBriefly, calls.afterTurn());
     patient = new SharedRounds(this::askOrGiveUp, calls.afterTurn());
     refreshedNanos = environment.nanos();
@@ -77,13 +87,23 @@ final class HostStopCheck {
                     : reachesStorage.get().thenCompose(_ -> patient.join()));
   }
 
-  /** Keeps file nodes anchored. Call it every heartbeat. */
+  /** Keeps every node of storage anchored. Call it every heartbeat. */
   void refresh() {
-    if (environment.since(refreshedNanos).compareTo(timeouts.late()) >= 0
+    if (environment.since(refreshedNanos).compareTo(betweenRefreshes()) >= 0
         && calls.asksAllOfStorage(anchored.anchors())) {
       refreshedNanos = environment.nanos();
       environment.start("compare-all-clocks", () -> new Round().run(timeouts.late()));
     }
+  }
+
+  /** Catalog members may run elsewhere though all nodes that keep time share one machine. */
+  boolean knowsOtherMachines() {
+    return !lastAnchors.machines().stream().allMatch(machine::equals);
+  }
+
+  private Duration betweenRefreshes() {
+    int times = Math.clamp(lastAnchors.machines().size() / NODES_PER_REFRESH, 1, MOST_STRETCH);
+    return timeouts.late().multipliedBy(times);
   }
 
   private CompletableFuture<Boolean> askBriefly() {
@@ -103,7 +123,7 @@ final class HostStopCheck {
     private final CompletableFuture<Boolean> heardEnough = new CompletableFuture<>();
 
     // Guarded by this.
-    private final Set<String> unheard = calls.otherMachines(anchored.anchors());
+    private final Set<String> unheard = calls.knownMachines(anchored.anchors());
     private final Set<String> ahead = new HashSet<>();
     private final List<ClockReading> readings = new ArrayList<>();
     private int unanswered;
@@ -111,6 +131,8 @@ final class HostStopCheck {
     CompletableFuture<Boolean> run(Duration patience) {
       List<CompletableFuture<ClockReading>> answers = calls.askEveryMachine(anchored.anchors());
       synchronized (this) {
+        unheard.addAll(lastAnchors.machines());
+        unheard.remove(machine);
         unanswered = answers.size() + 1;
       }
       heardEnough.thenRun(environment.after(patience, () -> heardEnough.complete(false))::cancel);
@@ -127,6 +149,9 @@ final class HostStopCheck {
     }
 
     private void hear(@Nullable ClockReading reading) {
+      if (reading != null) {
+        lastAnchors.keepOrRestoreFor(reading);
+      }
       boolean isAhead =
           reading != null && !witnesses.overhear(reading) && witnesses.isAhead(reading);
       boolean isEnough;

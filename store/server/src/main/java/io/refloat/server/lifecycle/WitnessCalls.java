@@ -33,7 +33,6 @@ public final class WitnessCalls {
   private static final int ASKED_AT_FIRST = 2;
 
   private final Network network;
-  private final String machine;
   private final String rack;
   private final List<Address> coordinators;
   private final SharedStorage storage;
@@ -58,7 +57,6 @@ public final class WitnessCalls {
       Environment environment,
       Timeouts timeouts) {
     this.network = network;
-    this.machine = machine;
     rack = TimeWire.rackOf(machine);
     this.coordinators = coordinators;
     this.storage = storage;
@@ -105,30 +103,37 @@ public final class WitnessCalls {
   }
 
   /** Those that {@link #askEveryMachine} asks, and whose clocks can be compared with this one. */
-  Set<String> otherMachines(List<Anchor> anchors) {
+  Set<String> knownMachines(List<Anchor> anchors) {
     var machines = new HashSet<String>();
-    told.getWitnessesList().forEach(it -> machines.add(machineOf(it)));
+    everyServer().forEach(it -> machines.add(machineOf(it)));
     coordinators.forEach(it -> machines.add(machineOf(it.toString())));
     machines.addAll(machinesOfStorage(anchors));
-    machines.remove(machine);
     return machines;
   }
 
   List<CompletableFuture<ClockReading>> askEveryMachine(List<Anchor> anchors) {
-    int ofStorage = asksAllOfStorage(anchors) ? Integer.MAX_VALUE : ClockLimits.STORAGE_NODES_ASKED;
-    var calls = new ArrayList<>(storage.readClocks(ofStorage));
-    told.getWitnessesList()
+    var calls =
+        new ArrayList<>(
+            asksAllOfStorage(anchors)
+                ? storage.readEveryClock()
+                : storage.readClocks(ClockLimits.STORAGE_NODES_ASKED));
+    everyServer()
         .forEach(it -> calls.add(askEvenIfLost(Address.parse(it), HostingGrpc.getWitnessMethod())));
     coordinators.forEach(it -> calls.add(askEvenIfLost(it, MembershipGrpc.getWitnessMethod())));
     return calls;
   }
 
-  /** The few file nodes that are always anchored would show another rack, if there were one. */
+  /** With three racks, which the few anchored file nodes show, no log lies in just one. */
   boolean asksAllOfStorage(List<Anchor> anchors) {
     List<String> machines = machinesOfStorage(anchors);
-    return !told.getOnlyMachine()
-        && machines.size() >= ClockLimits.STORAGE_NODES_ASKED
-        && machines.stream().noneMatch(this::isInAnotherRack);
+    return !machines.isEmpty()
+        && machines.stream().filter(this::isInAnotherRack).map(TimeWire::rackOf).distinct().count()
+            < 2;
+  }
+
+  private Stream<String> everyServer() {
+    ClusterTime time = told;
+    return Stream.concat(time.getWitnessesList().stream(), time.getEvictedList().stream());
   }
 
   private static List<String> machinesOfStorage(List<Anchor> anchors) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Witnesses implements AutoCloseable {
   /** Enough for the coordinator's slewing, and for the drift of a sound clock on top of that. */
-  private static final long DRIFT_DIVISOR = 600;
+  static final long DRIFT_DIVISOR = 600;
 
   private final ServerClock clock;
   private final AnchoredClock anchored;
@@ -198,7 +198,7 @@ public final class Witnesses implements AutoCloseable {
   CompletableFuture<Boolean> confirmBeyondTheHost(
       long arrivedMicros, Supplier<CompletableFuture<?>> reachesStorage) {
     return hasAnotherRackAgreedSince(arrivedMicros)
-            || clock.isOnlyMachine()
+            || (clock.isOnlyMachine() && !hostStop.knowsOtherMachines())
             || !anchored.now().isAnchored()
         ? completedFuture(true)
         : hostStop.run(reachesStorage);

@@ -137,8 +137,10 @@ final class Machines {
     MemoryStorage client = storageOf(node);
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("readClocks")) {
-            int most = node.equals(hearsNoFileNode) ? 0 : (Integer) arguments[0];
+          if (method.getName().equals("readClocks") || method.getName().equals("readEveryClock")) {
+            int wanted =
+                method.getParameterCount() == 0 ? Integer.MAX_VALUE : (Integer) arguments[0];
+            int most = node.equals(hearsNoFileNode) ? 0 : wanted;
             var calls = new ArrayList<>(fileNodes.read(node, most));
             if (storageShowsItsClock) {
               calls.add(
