@@ -18,7 +18,7 @@ public record Machine(int cores, long memoryMib) {
   private static final long LARGEST_FIXED_HEAP_MIB = 1280;
 
   /** From here on a cluster is for measuring, and its start may take a little longer. */
-  private static final int MANY_NODES = 24;
+  static final int MANY_NODES = 24;
 
   private static final long LEAST_HEAP_MIB = 256;
 

@@ -24,6 +24,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
     Files.createDirectories(data);
     Files.createDirectories(folder.logs());
     List<String> command = refloatCommand(node);
+    command.addAll(0, site.prefix(node));
     command.addAll(arguments(node));
 
     ProcessBuilder builder = session.apply(command);

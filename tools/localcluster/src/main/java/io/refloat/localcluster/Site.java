@@ -32,6 +32,11 @@ sealed interface Site {
     return Optional.empty();
   }
 
+  /** What runs the node's command, if anything does. */
+  default List<String> prefix(Node node) {
+    return List.of();
+  }
+
   /** The whole cluster is on this machine. */
   record Local(Layout layout, Tuning tuning) implements Site {
     @Override
@@ -72,6 +77,11 @@ sealed interface Site {
     @Override
     public Optional<Path> launcher(Node node) {
       return tuning.launcherOf(node);
+    }
+
+    @Override
+    public List<String> prefix(Node node) {
+      return CpuAffinity.ofThisProcess().prefix(node, layout);
     }
   }
 
