@@ -65,6 +65,7 @@ The rest of this page lists every decision, by area.
 - [The waits around a recovery: the lease, the backlog and bystanders](decisions/recovery-around-the-edges.md). No run showed a gain.
 - [What clients waited for at `twentieth`: a machine that was already full](decisions/client-bystanders-and-backlog.md)
 - [A recovery on processors that are already busy](decisions/recovery-on-busy-processors.md). A profile of the blackout.
+- [Tracing a recovery](decisions/recovery-before-the-command.md). Heirs fetch their edits before the command, and large local clusters pin their nodes.
 - [Rehearsing recoveries](decisions/recovery-rehearsal.md). A toy cluster inside each process gets the code compiled.
 - [From a power cut to the last shard open](decisions/cold-start.md). Neither target was met.
 

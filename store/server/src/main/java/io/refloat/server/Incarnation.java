@@ -21,6 +21,7 @@ import io.refloat.server.maintenance.FlushNoteWriter;
 import io.refloat.server.maintenance.MaintenanceScheduler;
 import io.refloat.server.maintenance.WalTrimmer;
 import io.refloat.server.recovery.PreparedCheckpoints;
+import io.refloat.server.recovery.PreparedEdits;
 import io.refloat.server.recovery.RecoveryContext;
 import io.refloat.server.recovery.WalSplitter;
 import io.refloat.server.rpc.DataService;
@@ -130,6 +131,8 @@ final class Incarnation {
             memory,
             new PreparedCheckpoints(
                 process.storage(), memory, process.environment(), settings.timeouts().silence()),
+            new PreparedEdits(
+                process.network(), memory, process.environment(), settings.timeouts().silence()),
             new StragglerRule(settings.timeouts().stall()),
             counters);
     opener =

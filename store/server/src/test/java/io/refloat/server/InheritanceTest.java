@@ -9,6 +9,7 @@ import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
@@ -77,6 +78,52 @@ class InheritanceTest {
           assertThat(shares).doesNotContain(0L);
           assertThat(shares.stream().mapToLong(Long::longValue).sum()).isEqualTo(loss.bytes());
         });
+  }
+
+  @Test
+  void anHeirThatWasWarnedHasItsEditsBeforeItsCommand() {
+    Testbed.run(
+        3,
+        bed -> {
+          TestServer heir = bed.server("heir");
+          TestServer splitter = bed.server("splitter");
+          Loss loss = lose(bed, "v", splitter);
+          warn(heir, loss.shards(), loss.log());
+          splitter.node().kill();
+
+          assertThat(open(heir, loss.shards(), loss.log()).join()).containsOnly(DONE);
+          assertWhole(heir, loss.shards());
+          assertThat(heir.inspect().getLogBytesSplit()).isZero();
+        });
+  }
+
+  @Test
+  void editsThatWereFetchedForAPlanThatChangedAreFetchedAgain() {
+    Testbed.run(
+        3,
+        bed -> {
+          TestServer warned = bed.server("warned");
+          TestServer other = bed.server("other");
+          Loss loss = lose(bed, "v", bed.server("splitter"));
+          warn(warned, loss.shards().subList(0, 2), loss.log());
+
+          assertThat(open(warned, loss.shards().subList(1, 4), loss.log()).join())
+              .containsOnly(DONE);
+          assertThat(open(other, loss.shards().subList(0, 1), loss.log()).join())
+              .containsOnly(DONE);
+          assertWhole(warned, loss.shards().subList(1, 4));
+          assertWhole(other, loss.shards().subList(0, 1));
+        });
+  }
+
+  /** As a coordinator does while their owner is only a suspect. */
+  private static void warn(TestServer heir, List<ShardRecord> shards, DeadLog log)
+      throws InterruptedException {
+    var to = PrepareRequest.newBuilder().setTo(heir.addressee()).setOwner(log.getIncarnation());
+    var draft = to.clone().addAllOpens(shards.stream().map(ShardRecord::open).toList());
+    heir.send(HostingGrpc.getPrepareMethod(), draft.build()).join();
+    heir.send(HostingGrpc.getPrepareMethod(), to.setSealed(log).build()).join();
+    heir.bed().sleep(Duration.ofMillis(200));
   }
 
   /** Hazard 11: a splitter that is lost in the middle of a stretch leaves nothing half done. */

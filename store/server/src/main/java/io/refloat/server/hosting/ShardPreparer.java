@@ -33,9 +33,12 @@ public final class ShardPreparer {
 
   /** For shards that this server will be given if their owner is dead. */
   public void prepare(PrepareRequest request) {
+    var epochs = RecoveryWire.decode(request.getEpochsList());
+    if (!epochs.isEmpty()) {
+      heir.preparedEdits().expect(request.getOwner(), epochs);
+    }
     if (request.hasManifest()) {
       var place = ManifestLocation.decode(request.getManifest());
-      var epochs = RecoveryWire.decode(request.getEpochsList());
       attempt(() -> heir.prepared().prepare(request.getOwner(), place, epochs), () -> {});
     }
     if (request.hasSealed()) {

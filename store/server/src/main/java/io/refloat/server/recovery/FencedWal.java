@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * What a dead server left.
@@ -54,19 +53,14 @@ public record FencedWal(
     return order;
   }
 
-  /**
-   * Has each stretch read by whoever will be asked for it, and never blocks. To ask a splitter for
-   * no edits does that, and opens the connection too.
-   */
+  /** Begins to read each stretch, or asks its splitter for the edits in it. Never blocks. */
   public void readAhead(RecoveryContext heir) {
     for (int index = 0; index < tail.size(); index++) {
       List<Splitter> order = splittersOf(index);
       if (order.isEmpty() || order.getFirst().incarnation() == heir.incarnation()) {
         heir.stretches().readAhead(incarnation, tail.get(index));
       } else {
-        var none = new EditQuery(incarnation, tail.get(index), new TreeMap<>(), 0);
-        var _ =
-            WalSpanSource.send(heir, order.getFirst(), RecoveryWire.encode(order.getFirst(), none));
+        heir.preparedEdits().ask(order.getFirst(), incarnation, tail.get(index));
       }
     }
   }

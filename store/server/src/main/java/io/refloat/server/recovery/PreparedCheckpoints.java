@@ -77,12 +77,10 @@ public final class PreparedCheckpoints {
   }
 
   private synchronized boolean hold(Prepared prepared, long bytes) {
-    long granted = prepared.isTaken ? 0 : memory.hold(bytes);
-    if (granted < bytes) {
-      memory.release(granted);
+    if (prepared.isTaken || !memory.holdAll(bytes)) {
       return false;
     }
-    prepared.heldBytes += granted;
+    prepared.heldBytes += bytes;
     return true;
   }
 }

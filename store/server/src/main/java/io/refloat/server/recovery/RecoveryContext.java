@@ -24,6 +24,7 @@ public record RecoveryContext(
     WalSplitter stretches,
     Memory memory,
     PreparedCheckpoints prepared,
+    PreparedEdits preparedEdits,
     StragglerRule slowSplitters,
     ServerCounters counters) {
 
@@ -34,6 +35,15 @@ public record RecoveryContext(
   public interface Memory {
     /** Sets aside up to {@code wanted} bytes, and says how many. Never waits. */
     long hold(long wanted);
+
+    /** The same for all of them or none. */
+    default boolean holdAll(long wanted) {
+      long granted = hold(wanted);
+      if (granted < wanted) {
+        release(granted);
+      }
+      return granted >= wanted;
+    }
 
     void release(long bytes);
 

@@ -1,6 +1,7 @@
 package io.refloat.server.recovery;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
@@ -114,11 +115,10 @@ final class WalSpanSource {
 
   private Optional<List<EditGroup>> ask(Splitter splitter, EditQuery wanted)
       throws InterruptedException {
-    FetchEditsRequest request = RecoveryWire.encode(splitter, wanted);
     try (SlowSplitterDetector.Fetch fetch = watch.begin(splitter)) {
       Optional<FetchEditsReply> reply;
       do {
-        reply = call(splitter, request, fetch);
+        reply = call(splitter, wanted, fetch);
       } while (reply.isPresent() && reply.get().getWorking() && fetch.isWorthWaitingFor());
       reply = reply.filter(it -> !it.getWorking());
       reply.ifPresent(_ -> heir.counters().stretchesFetched().increment());
@@ -127,16 +127,20 @@ final class WalSpanSource {
   }
 
   static CompletableFuture<FetchEditsReply> send(
-      RecoveryContext heir, Splitter splitter, FetchEditsRequest request) {
-    return heir.network()
-        .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
+      Network network, Splitter splitter, EditQuery wanted) {
+    FetchEditsRequest request = RecoveryWire.encode(splitter, wanted);
+    return network.call(
+        splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
   }
 
   /** Empty if the splitter has been left. */
   private Optional<FetchEditsReply> call(
-      Splitter splitter, FetchEditsRequest request, SlowSplitterDetector.Fetch fetch)
+      Splitter splitter, EditQuery wanted, SlowSplitterDetector.Fetch fetch)
       throws InterruptedException {
-    CompletableFuture<FetchEditsReply> call = send(heir, splitter, request);
+    CompletableFuture<FetchEditsReply> call =
+        heir.preparedEdits()
+            .take(splitter, wanted)
+            .orElseGet(() -> send(heir.network(), splitter, wanted));
     do {
       try {
         return Optional.of(environment.await(call, JUDGE_EVERY));

@@ -110,12 +110,10 @@ final class WalTailFetcher {
     List<CheckpointedRun> runs =
         manifest.map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough())).orElse(List.of());
     long wanted = runs.stream().mapToLong(run -> run.outline().tailBytes()).sum();
-    long granted = heir.memory().hold(wanted);
-    if (granted < wanted) {
-      heir.memory().release(granted);
+    if (!heir.memory().holdAll(wanted)) {
       return runs;
     }
-    tailOf(bequest.epoch().value()).alsoHold(granted);
+    tailOf(bequest.epoch().value()).alsoHold(wanted);
     return runs.stream().map(run -> manifest.orElseThrow().prefetched(run)).toList();
   }
 
