@@ -1,5 +1,7 @@
 package io.refloat.fuzz;
 
+import io.refloat.server.recovery.HandoverFuzz;
+import io.refloat.fileservice.lengths.SavedLengthsFuzz;
 import com.sun.management.ThreadMXBean;
 import io.refloat.backup.BackupObjectFuzz;
 import io.refloat.cli.data.CellLinesFuzz;
@@ -37,6 +39,7 @@ enum FuzzTargets {
   ADMIN_REQUEST(AdminRequestFuzz::new),
   EDIT(EditFuzz::new),
   LOG_ENTRY(LogEntryFuzz::new),
+  HANDOVER(HandoverFuzz::new),
   BLOCK(BlockFuzz::byRows),
   COLUMN_BLOCK(BlockFuzz::byColumns),
   SORTED_FILE(SortedFileFuzz::asFile),
@@ -46,6 +49,7 @@ enum FuzzTargets {
   MANIFEST(ManifestFuzz::new),
   LOCATOR(LocatorFuzz::new),
   FRAMES(FramesFuzz::new),
+  SAVED_LENGTHS(SavedLengthsFuzz::new),
   CATALOG_COMMAND(CatalogCommandFuzz::new),
   CATALOG_LOG(CatalogLogFuzz::new),
   CATALOG_SNAPSHOT(CatalogSnapshotFuzz::new),

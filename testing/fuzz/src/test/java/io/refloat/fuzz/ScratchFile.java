@@ -14,14 +14,29 @@ public final class ScratchFile {
   /** In memory where that can be had, since those decoders sync. It is deleted at exit. */
   public static Path create() {
     try {
-      Path file =
-          Files.isWritable(IN_MEMORY)
-              ? Files.createTempFile(IN_MEMORY, "refloat-fuzz", "")
-              : Files.createTempFile("refloat-fuzz", "");
+      Path file = Files.createTempFile(parent(), "refloat-fuzz", "");
       file.toFile().deleteOnExit();
       return file;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The same for a folder that will hold these files. */
+  public static Path createFolderFor(String... names) {
+    try {
+      Path folder = Files.createTempDirectory(parent(), "refloat-fuzz");
+      folder.toFile().deleteOnExit();
+      for (String name : names) {
+        folder.resolve(name).toFile().deleteOnExit();
+      }
+      return folder;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path parent() {
+    return Files.isWritable(IN_MEMORY) ? IN_MEMORY : Path.of(System.getProperty("java.io.tmpdir"));
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.backup;
 
+import io.refloat.environment.ClusterInstant;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +38,7 @@ public final class BackupManifestFuzz implements FuzzTarget {
     var state = new ClusterState();
     Codec<ClusterChange> codec = new ClusterDomain().changeCodec();
     Stream.of(
-            new ClusterChange.SnapshotBegun(restored.head()),
+            new ClusterChange.SnapshotBegun(restored.head().restoredAt(ClusterInstant.at(100))),
             new ClusterChange.SnapshotImported(
                 "s", restored.parts().stream().map(SnapshotCodec::decode).toList(), epoch),
             new ClusterChange.SnapshotCloned("s", "t", Optional.of(0L)),

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.format;
 
+import io.refloat.protocol.control.StoredHandover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -51,6 +52,7 @@ public final class CoordinatorRecordFuzz implements FuzzTarget {
   public List<byte[]> seeds() {
     var seeds =
         new ArrayList<>(IntStream.range(0, TAGS).mapToObj(CoordinatorRecordFuzz::ones).toList());
+    seeds.addAll(tagged(68, StoredHandover.getDefaultInstance()));
     seeds.addAll(tagged(170, StoredSnapshotChange.getDefaultInstance()));
     seeds.addAll(tagged(172, StoredRowsCleared.getDefaultInstance()));
     for (int tag = SnapshotOperationCodec.CREATE; tag <= SnapshotOperationCodec.REPLACE; tag++) {

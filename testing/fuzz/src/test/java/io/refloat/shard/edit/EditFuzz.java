@@ -1,5 +1,6 @@
 package io.refloat.shard.edit;
 
+import java.util.stream.Stream;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.CellType;
@@ -21,12 +22,17 @@ import java.util.List;
 public final class EditFuzz implements FuzzTarget {
   @Override
   public void decode(byte[] input) {
+    scan(input);
+    scan(framed(input));
+  }
+
+  /** The edit that has this body. */
+  public static byte[] framed(byte[] input) {
     var framed = new ByteWriter(input.length + Long.BYTES);
     framed.writeVarLong(input.length);
     framed.writeInt(FuzzTarget.crc32c(input, 0, input.length));
     framed.write(input, 0, input.length);
-    scan(input);
-    scan(framed.toArray());
+    return framed.toArray();
   }
 
   private static void scan(byte[] entry) {
@@ -49,6 +55,11 @@ public final class EditFuzz implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
+    return bodies().stream().flatMap(it -> Stream.of(framed(it), it)).toList();
+  }
+
+  /** Those of the first edits of epoch 1, one of each kind. */
+  public static List<byte[]> bodies() {
     byte[] text = {'a', 'b'};
     var receipt = new EditHeader(new ChangeId(1, 2, 3, 1), new Outcome.Applied(List.of(5L)), 7);
     List<NewCell> cells =
@@ -63,7 +74,7 @@ public final class EditFuzz implements FuzzTarget {
     byte[] second = new HorizonEdit(new Horizons(List.of(horizon))).encode(horizon.loggedAt());
     var lags = new WriterLags(List.of(new WriterLag(1, 2, horizon.rows(), 90, 20, -3)));
     byte[] third = new HorizonEdit(new Horizons(List.of(), lags)).encode(new Sequence(1, 3));
-    return List.of(edit, bodyOf(edit), second, bodyOf(second), third, bodyOf(third));
+    return List.of(bodyOf(edit), bodyOf(second), bodyOf(third));
   }
 
   private static byte[] bodyOf(byte[] edit) {
