@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.protocol.control.Compact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.control.Bequest;
@@ -92,6 +93,10 @@ final class ShardRecord {
 
   ShardCommand flush(long request) {
     return command().setFlush(Flush.newBuilder().setRequest(request)).build();
+  }
+
+  ShardCommand compact(long request) {
+    return command().setCompact(Compact.newBuilder().setRequest(request)).build();
   }
 
   ShardCommand close() {

@@ -95,6 +95,25 @@ class UpkeepTest {
   }
 
   @Test
+  void anOperatorsCompactionDoesNotWaitForTheMinuteAfterARecovery() {
+    Testbed.runWithShard(
+        2,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          heir.storage().inject((_, _) -> SLOWLY);
+          bed.recover(server.incarnation(), heir);
+          IntStream.range(0, 80).forEach(_ -> heir.put(shard, "r", "w"));
+          long asked = heir.node().nanos();
+
+          heir.obey(shard.compact(1));
+
+          assertThat(heir.node().since(asked)).isLessThan(ofSeconds(5));
+        });
+  }
+
+  @Test
   void flushesAmidWritesLoseNothing() {
     Testbed.run(
         bed -> {

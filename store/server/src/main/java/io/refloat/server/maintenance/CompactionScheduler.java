@@ -58,10 +58,10 @@ final class CompactionScheduler {
   }
 
   /**
-   * One that is behind goes before requests, since it makes them cheaper. The others go after. Says
+   * One that is behind goes before requests, since it makes them cheaper. So does one for which an operator waits, unless shards are being recovered. The others go after. Says
    * whether any is due.
    */
-  boolean startDue(List<ShardSample> sights, boolean requestsWait) {
+  boolean startDue(List<ShardSample> sights, boolean requestsWait, boolean recovering) {
     periodic.markDue(sights, clock.agreed().micros());
     List<ShardSample> due =
         sights.stream()
@@ -72,7 +72,8 @@ final class CompactionScheduler {
             .toList();
     setRate(due);
     for (ShardSample sight : due) {
-      if (!requestsWait || sight.isBehind()) {
+      boolean isAwaited = sight.hosted().isCompactionAwaited() && !recovering;
+      if (!requestsWait || isAwaited || sight.isBehind()) {
         running.tryStart(
             sight.hosted(), AT_ONCE, () -> sight.hosted().compact(sight.shard(), this::pace));
       }

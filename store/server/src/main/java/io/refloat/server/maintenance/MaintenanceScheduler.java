@@ -158,7 +158,7 @@ public final class MaintenanceScheduler {
         ticksSinceLook = 0;
         logOffsetAtLook = host.log().end().offset();
         stepsAtLook = host.clock().steps();
-        lookOverShards(busy);
+        lookOverShards(busy, recovering);
       }
       wasCalled = host.flushWanted().await(TICK);
     }
@@ -180,7 +180,7 @@ public final class MaintenanceScheduler {
         || !host.clock().steps().equals(stepsAtLook);
   }
 
-  private void lookOverShards(boolean busy) {
+  private void lookOverShards(boolean busy, boolean recovering) {
     memory.measure();
     neededLogOffset = shards.oldestNeededIn(host.log()).offset();
     List<ShardSample> sights = look();
@@ -189,7 +189,7 @@ public final class MaintenanceScheduler {
     flushLargest(sights);
     flushOverdue(sights, busy);
     flushABequest(sights, busy);
-    hasWorkLeft = !isExhausted() && compactions.startDue(sights, busy);
+    hasWorkLeft = !isExhausted() && compactions.startDue(sights, busy, recovering);
     for (ShardSample sight : sights) {
       sight.shard().reportCompactions();
       sight.shard().watchTime();
