@@ -24,7 +24,7 @@ class StoredFormatsTest {
     "CATALOG_COMMAND,    8, 0f10f5b9",
     "CATALOG_SNAPSHOT,   8, 0741d8cd",
     "PROCEDURE_LOG,      8, 69901d99",
-    "PROCEDURE_SNAPSHOT, 8, c5bb5baf",
+    "PROCEDURE_SNAPSHOT, 8, 6d66b8dd",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -1,5 +1,14 @@
 package io.refloat.procedure.log;
 
+import java.util.Optional;
+import java.util.stream.Stream;
+import io.refloat.protocol.snapshot.StoredSnapshotHead;
+import io.refloat.protocol.snapshot.StoredSnapshotPart;
+import io.refloat.coordinator.format.SnapshotCodec;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.VersionRecord;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.format.CoordinatorRecordFuzz;
 import io.refloat.fuzz.FuzzTarget;
@@ -44,6 +53,24 @@ public final class ProcedureSnapshotFuzz implements FuzzTarget {
         // No change has that tag, or it does not fit the cluster.
       }
     }
+    seeds.add(ofARestoredTable());
     return seeds;
+  }
+
+  /** At the newest version, unlike the others. */
+  private byte[] ofARestoredTable() throws IOException {
+    var head = StoredSnapshotHead.newBuilder().setName("s");
+    head.getSchemaBuilder().addInheritedStepsBuilder().setFromMicros(5).setToMicros(9);
+    var parts = List.of(SnapshotCodec.decode(StoredSnapshotPart.getDefaultInstance()));
+    var ledger = new EngineState<>(domain, Retention.DEFAULT);
+    Stream.of(
+            new ClusterChange.VersionRecorded(new VersionRecord(ClusterVersion.NEWEST, true)),
+            new ClusterChange.SnapshotBegun(SnapshotCodec.decode(head.build())),
+            new ClusterChange.SnapshotImported("s", parts, new AssignmentEpoch(1)),
+            new ClusterChange.SnapshotCloned("s", "t", Optional.empty()))
+        .forEach(it -> ledger.change(it, _ -> {}));
+    var snapshot = new ByteArrayOutputStream();
+    EngineSnapshotFormat.write(ledger, snapshot);
+    return snapshot.toByteArray();
   }
 }
