@@ -13,7 +13,7 @@ readonly LOGS=$root/target/test-logs
 readonly SUITES=(drills commands other-drills files simulated static rest)
 
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
-readonly NOT_FAST='!*RunTest,!CrashAtEveryRecordTest,!ModelTest,!LoadTest,!MonthsSimulationTest,!SlowStorageTest,!AbandonDamagedLogTest,!ShimTest'
+readonly NOT_FAST='!*Crash*Test,!*ModelTest,!AdmissionTest'
 
 # Prints a pattern for the tests in these packages, or with ! before a name for those outside it.
 packages() {
@@ -34,8 +34,7 @@ start() {
   started+=($!)
 }
 
-start_simulated() {
-  start_tests "$1" "$(packages drill)$2"
+start_modules() {
   start_tests "$1" "$(packages coordinator procedure)$2"
   start_tests "$1" "$(packages shard server client)$2"
 }
@@ -55,8 +54,11 @@ run_suite() {
       start_tests 1 "$(packages fileservice)"
       start_tests 1 "$(packages hdfs)"
       ;;
-    simulated) start_simulated 3 '' ;;
-    fast) start_simulated $((($(processor_count) + 3) / 4)) ",$NOT_FAST" ;;
+    simulated)
+      start_tests 3 "$(packages drill)"
+      start_modules 3 ''
+      ;;
+    fast) start_modules $((($(processor_count) + 3) / 4)) ",$NOT_FAST" ;;
     rest) # takes whatever the others do not name, so a new test cannot be left out
       start_tests 1 "$(packages gateway)"
       start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway})"

@@ -1,10 +1,10 @@
 package io.refloat.server;
 
-import io.refloat.protocol.control.Compact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.Close;
+import io.refloat.protocol.control.Compact;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.Flush;
 import io.refloat.protocol.control.Open;

@@ -1,7 +1,5 @@
 package io.refloat.fuzz;
 
-import io.refloat.server.recovery.HandoverFuzz;
-import io.refloat.fileservice.lengths.SavedLengthsFuzz;
 import com.sun.management.ThreadMXBean;
 import io.refloat.backup.BackupObjectFuzz;
 import io.refloat.cli.data.CellLinesFuzz;
@@ -12,6 +10,7 @@ import io.refloat.fileservice.catalog.disk.CatalogLogFuzz;
 import io.refloat.fileservice.catalog.disk.CatalogSnapshotFuzz;
 import io.refloat.fileservice.catalog.state.CatalogCommandFuzz;
 import io.refloat.fileservice.client.LocatorFuzz;
+import io.refloat.fileservice.lengths.SavedLengthsFuzz;
 import io.refloat.fileservice.segment.FramesFuzz;
 import io.refloat.filter.RegexFuzz;
 import io.refloat.procedure.log.ProcedureLogFuzz;
@@ -20,6 +19,7 @@ import io.refloat.protocol.PackedRowsFuzz;
 import io.refloat.protocol.RequestScreenFuzz;
 import io.refloat.server.bulkload.StagedCellsFuzz;
 import io.refloat.server.checkpoint.ManifestFuzz;
+import io.refloat.server.recovery.HandoverFuzz;
 import io.refloat.server.rpc.DataRequestFuzz;
 import io.refloat.shard.dedup.DedupTableFuzz;
 import io.refloat.shard.edit.EditFuzz;

@@ -58,8 +58,9 @@ final class CompactionScheduler {
   }
 
   /**
-   * One that is behind goes before requests, since it makes them cheaper. So does one for which an operator waits, unless shards are being recovered. The others go after. Says
-   * whether any is due.
+   * One that is behind goes before requests, since it makes them cheaper. So does one for which an
+   * operator waits, unless shards are being recovered. The others go after. Says whether any is
+   * due.
    */
   boolean startDue(List<ShardSample> sights, boolean requestsWait, boolean recovering) {
     periodic.markDue(sights, clock.agreed().micros());

@@ -1,6 +1,5 @@
 package io.refloat.coordinator.backup;
 
-import io.refloat.environment.ClusterInstant;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Invariants;
+import io.refloat.environment.ClusterInstant;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.procedure.Codec;

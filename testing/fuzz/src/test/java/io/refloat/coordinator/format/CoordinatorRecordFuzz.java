@@ -1,6 +1,5 @@
 package io.refloat.coordinator.format;
 
-import io.refloat.protocol.control.StoredHandover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -12,6 +11,7 @@ import io.refloat.protocol.backup.StoredTransferOperation;
 import io.refloat.protocol.bulkload.StoredAttachFiles;
 import io.refloat.protocol.bulkload.StoredLoadChange;
 import io.refloat.protocol.bulkload.StoredStageFiles;
+import io.refloat.protocol.control.StoredHandover;
 import io.refloat.protocol.snapshot.StoredRowsCleared;
 import io.refloat.protocol.snapshot.StoredSnapshotChange;
 import io.refloat.protocol.snapshot.StoredSnapshotOperation;

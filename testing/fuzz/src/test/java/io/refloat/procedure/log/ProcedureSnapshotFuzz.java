@@ -1,26 +1,26 @@
 package io.refloat.procedure.log;
 
-import java.util.Optional;
-import java.util.stream.Stream;
-import io.refloat.protocol.snapshot.StoredSnapshotHead;
-import io.refloat.protocol.snapshot.StoredSnapshotPart;
+import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.format.CoordinatorRecordFuzz;
 import io.refloat.coordinator.format.SnapshotCodec;
+import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.ClusterVersion;
-import io.refloat.coordinator.state.AssignmentEpoch;
-import io.refloat.coordinator.format.ClusterDomain;
-import io.refloat.coordinator.format.CoordinatorRecordFuzz;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.procedure.state.EngineSnapshotFormat;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Retention;
+import io.refloat.protocol.snapshot.StoredSnapshotHead;
+import io.refloat.protocol.snapshot.StoredSnapshotPart;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The input as a coordinator's snapshot, behind the checksums of its {@link ChecksummedBlocks}. */
 public final class ProcedureSnapshotFuzz implements FuzzTarget {

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The input as the edits that a closed shard handed over, each with a right checksum. The next owner
- * must refuse them, or get as many as it is told of.
+ * The input as the edits that a closed shard handed over, each with a right checksum. The next
+ * owner must refuse them, or get as many as it is told of.
  */
 public final class HandoverFuzz implements FuzzTarget {
   private static final long EPOCH = 1;
@@ -24,7 +24,9 @@ public final class HandoverFuzz implements FuzzTarget {
   @Override
   public void decode(byte[] input) {
     var edits = new ByteWriter(input.length);
-    FuzzTarget.records(input).stream().map(EditFuzz::framed).forEach(it -> edits.write(it, 0, it.length));
+    FuzzTarget.records(input).stream()
+        .map(EditFuzz::framed)
+        .forEach(it -> edits.write(it, 0, it.length));
     Span span = InlineSpans.of(edits.toArray());
     var split = new SplitWalSpan.Builder();
     try {
@@ -34,7 +36,8 @@ public final class HandoverFuzz implements FuzzTarget {
     }
     var afterTheFirst = new EditQuery(1, span, new TreeMap<>(Map.of(EPOCH, 1L)), Long.MAX_VALUE);
     for (EditGroup group : split.build().take(afterTheFirst).orElseThrow()) {
-      assertThat(group.content().stream().mapToLong(HandoverFuzz::count).sum()).isEqualTo(group.edits());
+      assertThat(group.content().stream().mapToLong(HandoverFuzz::count).sum())
+          .isEqualTo(group.edits());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.refloat.shard.edit;
 
-import java.util.stream.Stream;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.CellType;
@@ -17,6 +16,7 @@ import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The input as an entry of a server's log, and as the body of one edit with a right checksum. */
 public final class EditFuzz implements FuzzTarget {
