@@ -77,7 +77,10 @@ class NewOwnerTest {
           scene.cluster.opened();
 
           scene.pass(ofMillis(900));
-          assertThat(scene.heir.changes()).hasSizeBetween(3_000, 4_500);
+          int sent = scene.heir.changes().size();
+          assertThat(sent).isBetween(3_000, 4_500);
+          scene.pass(ofSeconds(3));
+          assertThat(scene.heir.changes().size()).as("before any call times out").isEqualTo(sent);
 
           scene.heir.answers.complete(true);
           scene.pass(ofMillis(200));

@@ -100,7 +100,7 @@ class ReadBacklogTest {
             batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + i));
           }
           bed.move(shard, server, server);
-          // With the indexes cached, a row is one read, and the batch is four waves of them.
+          // With the indexes cached, a row is one read, and the batch is three waves of them.
           for (int i = 1_000; i < 1_800; i += 50) {
             server.readLater(shard, "r" + i).join();
           }
@@ -111,7 +111,7 @@ class ReadBacklogTest {
           ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
 
           assertThat(reply.getResultsList()).allMatch(Got::hasRow);
-          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(4 * 1_200 + 300));
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(3 * 1_200 + 300));
         });
   }
 
