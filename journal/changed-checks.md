@@ -2,6 +2,7 @@
 
 When a fault test fails, the system must change. If the test was wrong, its replacement must be as strict, and somebody who did not write the change must say so. This table has their verdicts.
 [The first two reviews](runs/review-of-changed-checks.md) have the evidence for its first part, and list the changes of that time that only followed the code or added cases.
+[The last review](#those-that-were-still-called-weaker) went through every row that is called weaker.
 
 | check | what it was | what it is now | who was right |
 |---|---|---|---|
@@ -219,7 +220,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The same, again | Only the newest | Every `RepairScenario` is played at version 5 and at the newest, but for `UnrecordedLengthsTest` and five that test what version 6 added. `FileServiceRunTest` keeps its seeds, and adds three at version 5 and three that activate each version amid a fault. The drill does either for a sixth of its seeds | **Restored.** Versions 5 and 7 run whole, and 6 only while a run rises through it |
 | `OldDisksTest`, where a loss without a catalog is reported | The members were back at the instant of the power cut | They are back a second later. A length that was still on its way reached one, so that the fence refused and there was no loss to report | As strict. The same assertions, and the old set-up now loses nothing |
 | `FramesFuzz` | Frames had to encode again to the same bytes | The same, with their lags taken out | As strict, and the new field is bounded |
-| `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure, which nobody else has reviewed |
+| `HeldUpAttemptTest`, `CallersClockTest` (K18) | Their caller had no transport, and was judged by its clock and cookies | That caller now names a proxy. A direct one, whose reset precedes its answer to a ping, is added. The known bug passes for it, and stays behind a proxy | **The old check was right.** Its caller was a proxy that adds no header, and the new header hid that such a late write was now applied. That case is back, as `norIsOneFromARightClockBeforeAProxyThatAddsNoHeader`. The reviewer wrote its cure. A second one has read it, and found that it takes no attempt whose time has run out |
 | `CompactionTest.aTombstoneStaysWhileAnOlderFileIsLeftOut` | The megabyte that kept the older file out lay in the deleted row | It lies in 16 other rows. The same assertions | As strict. The deleted cell still lies in the large file. A file that is all deleted is now [compacted for that](decisions/garbage.md) |
 | `LeadersRackTest` (F60), `CopyPlacementTest` | A known bug, with fences excused. Called `Spread.of` | Must pass, and judges fences too. Calls `Topology` | Stricter, with the same seed and limits. But the model of Raft now elects 50 to 100 ms after a hint, which only `EarlyElectionTest` holds against the real one |
 | `CallbackTest` (U9) | A blocking call in a callback had to throw | It must succeed, and its writes must arrive | Stricter. `Admin.cancel` left the list, as the scripted coordinator has no such method, so this test makes no call of `Admin` in a callback |
@@ -264,7 +265,38 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `RehearsalTest` | Two losses | One | Slightly weaker. No promise rests on it |
 | `DrainTest` (C35), `ClocksOfRequestsTest` (C44), `MutationsTest` (G6) | Known bugs | Must pass, with the same bodies | Stricter |
 | `SecureClusterTest`, that every documented metric exists | Looked once, after one put. The new series of the busiest shards needs a busy shard and a heartbeat | Makes the same demands under load, and waits for them | As strict |
-| `MonthsSimulation`, the block cache's keys | Counted them, and failed by chance, at 337 rising to 386. The cache is bounded in bytes, and runs now have smaller blocks than files. Over 40 days the unchanged check passes, and the count wanders between 256 and 400 from the second day on | Counts only the keys beyond those of cached blocks | An independent reader rejected leaving them out as weaker, and proposed this. It has not read the result |
-| `SchedulingTest.aLargeReadDoesNotWaitOut…` | One seed; slow confirmations, which no longer make a backlog | Three seeds; slow fetches. The same backlog and limit | Awaits a verdict. [Why](bugs/large-reads-hold-up-other-tables.md#a-test-that-passed-by-its-seed) |
-| `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | The same assertions, on every page that got a metric or an alert from it |
-| `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | Awaits a verdict. The old limit demanded the bug |
+| `MonthsSimulation`, the block cache's keys | Counted them, and failed by chance, at 337 rising to 386. The cache is bounded in bytes, and runs now have smaller blocks than files. Over 40 days the unchanged check passes, and the count wanders between 256 and 400 from the second day on | Counts only the keys beyond those of cached blocks | As strict, by [a second reader](runs/promise-check-version-8.md#changed-checks). A key that is kept anywhere but in the cache still counts. A cache that outgrew its limit is left to the heap's size and to `BlockCacheTest` |
+| `SchedulingTest.aLargeReadDoesNotWaitOut…` | One seed; slow confirmations, which no longer make a backlog | Three seeds; slow fetches. The same backlog and limit | As strict, and it now stages its case: the old test counted replies of one instant. [Why](bugs/large-reads-hold-up-other-tables.md#a-test-that-passed-by-its-seed) |
+| `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | As strict. The same assertions, on every page that got a metric or an alert from it |
+| `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | The old limit was wrong: it forbade the wait without which a put is lost. The new one still fails if the wait of 2 s is repeated, and the case that lost the put is added |
+| `WokenHostTest`, `StoreOnOldDisksTest`, `StoredFormatsTest`, `EditFuzz`, and the planted `raised-limits-bring-back` | | More cases and samples, and version 8 | As strict. No assertion went |
+
+## Those that were still called weaker
+
+These verdicts are from version 8. Where a row does not say that we ran something, it comes from reading.
+
+| check | verdict |
+|---|---|
+| **Restored or tightened** | |
+| `NewOwnerTest`, an unanswered backlog | It now demands that nothing more is sent until a call times out. After 18 s of timeouts 7,888 different changes have been tried, so that is no bound to demand |
+| `ReadBacklogTest`, 800 cold gets | Tightened from 5.1 to 3.9 s, so no wave of reads is to spare. We ran the old 2.3 s, and it fails at 3.6 s. It was met only by refusing gets that had time left |
+| The planted `time-by-wall-clock` | Its lost half is back as `hide-by-wall-clock`, which the wide simulation catches at its second seed. No planted bug skips the witnesses; `ClocksOfRequestsTest` and `OneRackTest` cover those |
+| **Restored earlier, as a later row says** | |
+| `HdfsDefaultsTest` (E15), `drill rack-loss` before its fault, `RepairScenario`, `ByteRegexTest`, and both cases of `aHarmlessShardWhoseHeirsCrash…` | Nothing is left to do. Seven of eight is the known bug K27 |
+| **Not weaker after all** | |
+| A move beside an operation that rolled back | A rollback may open its shard on any server, so it must excuse the move. The model treats the load's own rollbacks in the same way |
+| `RehearsalTest` | Each play of a rehearsal now has one loss, which must be recovered. We ran the old demand of two, and it fails for that reason |
+| **The old check contradicts another promise, so it cannot come back** | |
+| `GONE_FOR_GOOD`, `TRUE_TIME`, `AbandonedAttemptTest` (K18), `LostSegmentsTest` (F13), both of `HdfsRestartTest` | Each asked for different answers in two runs that look the same, or for bytes that are gone |
+| `ClusterClockTest`, outvoted in 3 s | We ran the old 1 s, and it still fails. Reports that waited for a busy coordinator must not set the time back |
+| `QuarantineTest.ifNothingRestartsServers…` | The old one demanded the bug C8 |
+| `LogWriterFaultsTest` on three racks | It would bring back fences that wait for every rack |
+| `ReadScopeTest`'s size | A value may have 10 MB |
+| `MutationsTest` (G4), `PutInPlaceTest` (G12), `MutualTlsTest` (K28), `CallMemoryTest` | They follow documented behaviour |
+| `NewOwnerTest`'s first case, `InheritanceTest` | Heirs now hold a backlog, and time a stretch of the log, on purpose. The backlog may arrive only once, and splitters that fall silent have a case that checks every answer |
+| **Still weaker** | |
+| The simulated months | A slow leak of shards' or servers' ids alone, or of up to six files, is missed |
+| The simulation's block cache | The shipped one runs only on real processes, since no seed can repeat it |
+| Chaos through a gateway | A needless refusal passes |
+| Chaos's eager balancer | It is still an option. CI's minute of chaos and the check of the promises have it, and [the latter fails on two cores](runs/promise-check-version-8.md#what-failed) |
+| The first run on separate machines | Its last 13 s were never repeated with automatic splits |

@@ -34,6 +34,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [The promises, checked again after the work on losses](promise-check-after-the-losses.md)
 - [The promises, checked again at version 6](promise-check-version-6.md)
 - [The promises, checked again at version 7](promise-check-version-7.md)
+- [The promises, checked at version 8](promise-check-version-8.md)
 
 ## Reviews, and hunts for bugs
 
