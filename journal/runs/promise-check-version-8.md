@@ -1,0 +1,98 @@
+# The promises, checked at version 8
+
+The reviewer wrote none of the code that was checked. [An earlier check](promise-check-after-the-losses.md) describes the method: five racks of real processes, about 1,200 requests a second,
+and a record of what clients sent and got back, held against each promise by a judge that shares no code with the drills.
+
+## What failed
+
+- **Three of the first ten runs broke the 60 s,** on cores that nothing else used. The worst was 107 s, after a power cut on two cores. [The causes](#the-outages) are below, and all come under [T1](../bugs/chaos-on-two-cores-has-no-slack.md).
+- **Each of the four new cures had a neighbouring case** that lost a cell or gave a wrong answer. All [are cured](#the-cures-and-what-is-left).
+- **One part of K34 is reported, and not mended:** a move that old disks have undone.
+
+No recorded run lost a write or gave a wrong answer.
+
+## Every run
+
+An outage, or one request, may last 65 s, with detection. Each run had four cores to itself, for 19 nodes and the load, and `starved` puts the nodes on two of them. The rest of the machine was busy, and the disk was shared.
+Expiry was late only within the time for which the whole cluster had been off. No run was repeated to make it pass.
+
+| build | scenario | seed | acknowledged writes | faults | longest outage | verdict |
+|---|---|---|---|---|---|---|
+| `3ceb1275` | `clocks` | 750195010 | 107,372 | 28 | 29.6 s | held |
+| `3ceb1275` | `one-host` | 59696176 | 131,139 | 12 | 16.8 s | held |
+| `3ceb1275` | `racks` | 503493990 | 104,730 | 24 | 42.5 s | **Broke** the 60 s |
+| `3ceb1275` | `disks` | 878521615 | 172,735 | 21 | 33.6 s | held |
+| `3ceb1275` | `mixed` | 278273814 | 82,470 | 13 | 39.4 s | held |
+| `3ceb1275` | `full` | 408750212 | 60,535 | 8 | 37.9 s | held |
+| `f741b456` | `partitions` | 247133996 | 134,331 | 17 | 11.0 s | held |
+| `f741b456` | `few-clocks` | 551692391 | 118,539 | 5 | 41.7 s | held |
+| `f741b456` | `starved` | 807313371 | 61,212 | 8 | 107.3 s | **Broke** the 60 s |
+| `f741b456` | `big` | 739697723 | 46,804 | 20 | 44.2 s | **Broke** the 60 s |
+| `5125de3a` | `storms` | 236250143 | 107,384 | 151 | 18.6 s | held |
+
+The first three seeds are those that broke at version 7. Before the first run, a mistake in our own script ended ten attempts before any had started a node.
+
+### The outages
+
+- **`starved` 807313371.** A coordinator was active 33 to 37 s after each of three power cuts, and was then replaced in the middle of the recovery. Twice it resigned, because it could not hear servers that were starved by their opens.
+  Once a standby took over 1.1 s into its term, by a timer that had run since the term before. Both causes have since been fixed. The last scan timed out, so a loss in the last power cut would not have been seen.
+- **`racks` 503493990.** No shard was away for over 42.5 s. But a scan visits its shards in turn, and one took 88 s while eleven servers were killed. Fences mostly took under 0.5 s, and opening 100 to 144 small shards then took 13 to 16 s.
+  We guessed that the opens were waiting behind requests. A developer's profile of that seed showed that requests took only 14% of the servers' processor time, and compiling 20%. Nothing was changed for it.
+- **`big` 739697723.** A get and a scan of one wide row were sent during a cold start of 44 s. Its pieces had not all come when two more servers were killed. The get timed out after 70 s, and the scan took 86 s.
+  [That limit was known](../bugs/wide-read-outlasted-its-timeout.md), and nothing was changed for it.
+
+## The cures, and what is left
+
+Each case below was shown by a test in virtual time, unless it says otherwise.
+
+| bug | the case that broke the cure | its cure |
+|---|---|---|
+| C4 | A server stamped a cell two hours behind. The time was mended, and the table backed up. A cluster with right clocks restored it, and the cell was gone, two minutes into a limit of an hour | A restored table keeps its source's steps |
+| C48 | By reading: a lead that fell and rose was counted each time, so ordinary skew would have slowed a sound machine's ageing | It counts once |
+| C48 | All callers of a gateway counted as one clock. Beside one on the faulty host, a sound caller lost its cell after 15 s of 30. On a sound machine, ten callers within 4.5 s of the time made such a cell last 40 s | Each caller's clock is shown apart |
+| C44 | Two machines were given up during a cut, which healed while the host was stopped. They were not asked, so a put was acknowledged 45 s behind, and was gone at the next get | Every round asks them |
+| C44 | By reading: machines that have only catalog members, or nodes that count as dead, could have told | They are asked too, also while the second of two racks is silent |
+| K34 | A submitted operation was lost with old disks, and its id used again. Its client was told that a snapshot had completed, which did not exist | The client compares the time of the submission |
+| K34 | The procedure log lost the record of a flush, while the server lived on. The shard could never be recovered, and no loss was listed | Servers repeat their last reports to a new coordinator |
+
+| what is left of | verdict |
+|---|---|
+| C1, C5, C6 | **Stands.** Wrong clocks after a short outage send the same messages as right ones after a long one |
+| C4, a first limit | **The cure stands.** 24 random histories of 70 steps lost no cell and brought none back. They mixed lagging puts with splits, merges, restarts, range deletes, loads, restores, changed limits and steps of the time |
+| C4, a writer or operator that is wrong alike or shows no clock | **Stands** |
+| C4, a backup of a source that is still behind | **Stands.** The operator's right clock is in sight, but looks like a fast one beside a sound source, where to believe it would show expired cells. The backup stays whole |
+| C48 | **Stands** while nobody is connected, and for timestamps. Readers from before version 7 send no clock; their cure is today's client. Callers behind one proxy still share a clock, so skews of several seconds among them put off expiry on a lone machine |
+| C44 | **Stands** where no clock or only one ran on, and where those that did stay silent past any wait. A host whose guests have two racks' names is outside the fault model |
+| K34, a server's log | **Stands.** A client that saw the write now reports it, but has not kept its bytes |
+| K34, the procedure log | **Not impossible,** and rightly still a known issue. Servers that survive know of a lost move, and only report it, so its shard can stay offline. Five cuts through one move each gave the right answer or an error |
+| K18 | **Stands.** In each of its three pairs the gateway gets the same bytes at the same times |
+
+## Plain use on real processes
+
+The record has none of the newer kinds of request, so we also drove the Java client against an exact model, one step at a time. Its rows were time series with awkward values, such as `-0`, `007` and `0.10`, under binary keys.
+The steps were batches, deletes, bulk loads, range deletes, snapshots, backups, restores, undrops, splits, merges and moves. After each came gets, `getAll` or scans, with filters, limits and reverse order. Meanwhile servers, coordinators and file nodes were killed or paused.
+
+At `52f61da4`, 108 steps under seven faults read 233,020 cells, and all were right.
+
+## What is promised, and what no check exercises
+
+[The worksheet](../promises.md) lists the promises of the brief and the documents, and [the guarantees](../../docs/using/guarantees.md) restate them. The record exercises durability, exactly once, fencing, linearizable reads, scans, expiry, whole operations and the 60 s.
+It cannot show the brief's size, TLS, HDFS, overload, or anything that takes over four minutes to go wrong. These are new, or still open from [version 7](promise-check-version-7.md#what-is-newly-promised-and-what-no-check-exercises):
+
+| promise | checked by | not exercised |
+|---|---|---|
+| A later limit goes by a lagging writer's clock, and a restore keeps its source's steps | `LaggingWritersTest` | Real processes. Through a gateway |
+| A lone machine ages cells by older clients and a gateway's callers | `LoneMachineTest` | A real older client, or a real gateway's callers: the tests imitate both |
+| Timestamps are true after a host's stop, also on one rack | `OneRackTest`, `WokenHostTest` | Real processes. Any cluster of one rack under load, where each round now calls every machine |
+| A client that saw a lost write or operation reports it | `StoreOnOldDisksTest`. A false alarm would break this record | Real disks that go back together. HDFS. A gateway |
+| Bulk loads, range deletes and backups are whole under faults | The simulation, and the runs above | Power cuts on real processes. Faults during a backup to S3 |
+| Filters change no answer | The same | A gateway's filters while nodes fail |
+| A gateway begins no write that was given up | `HeldUpOnTheWireTest` | Any real proxy |
+| An older version upgrades rack by rack under load | `UpgradeTest`, the fixtures, a drill | CI runs no older build, and nor did we |
+
+## Changed checks
+
+[The table](../changed-checks.md#those-that-were-still-called-weaker) now has a verdict for every row. Three checks are restored or tightened, two were not weaker after all, and five still are. The rest cannot come back, since they contradict another promise.
+
+- `MonthsSimulationTest` leaves out one key for each cached block. We planted a leak of every twentieth key, and it failed, with 87 rising to 170. It passes without that.
+- `SchedulingTest`'s large read and `OneRackTest`'s limit of 50 ms were replaced at version 8. Both old checks were wrong.
