@@ -129,6 +129,9 @@ final class ReadPath {
         () -> {
           View view = enter.get();
           ReadView held = view.sources();
+          if (held.unflushed().runs().size() > 1) {
+ waste.addReadOfSeveralRuns(start.scanned() != null);
+}
           try (var _ = scope.mayWait() ? count(held) : null) {
             return read.apply(
                 view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
