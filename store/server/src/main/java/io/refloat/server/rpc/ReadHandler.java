@@ -236,7 +236,11 @@ public final class ReadHandler {
 
     @Override
     public long parts() {
-      return gets.stream().mapToLong(get -> partsOf(get.getSelection())).sum();
+      long parts = 0;
+ for (Get get : gets) {
+ parts += partsOf(get.getSelection());
+}
+ return parts;
     }
 
     @Override

@@ -43,7 +43,7 @@ final class RowReader {
   private final long maxBytes;
   private final ReadScope scope;
 
-  private final List<ResultCell> cells = new ArrayList<>();
+  private final List<ResultCell> cells = new ArrayList<>(2);
 
   /** Cells before this key were returned by an earlier page. */
   private StoredCell resumeAt;
