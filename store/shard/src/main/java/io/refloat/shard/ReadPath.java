@@ -129,9 +129,6 @@ final class ReadPath {
         () -> {
           View view = enter.get();
           ReadView held = view.sources();
-          if (held.unflushed().runs().size() > 1) {
- waste.addReadOfSeveralRuns(start.scanned() != null);
-}
           try (var _ = scope.mayWait() ? count(held) : null) {
             return read.apply(
                 view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));

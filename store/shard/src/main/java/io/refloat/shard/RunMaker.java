@@ -1,6 +1,5 @@
 package io.refloat.shard;
 
-import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
@@ -34,7 +33,7 @@ final class RunMaker {
   private final Lock sealing = new ReentrantLock();
   private final Lock merging = new ReentrantLock();
 
-  /** Only a new run, or reads, can make a merge due, and {@link #needsMerge} is asked far more often. */
+  /** Only a new run can make a merge due, and {@link #needsMerge} is asked far more often. */
   private final AtomicBoolean hasNewRuns = new AtomicBoolean();
 
   RunMaker(ShardContext context, OpenSpec opening, ReadPath contents, FileMaker files) {
@@ -71,11 +70,10 @@ final class RunMaker {
     SortedRun run = make(frozen.after(), frozen.through(), 1, _ -> cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));
     hasNewRuns.set(true);
- contents.waste().runsChanged();
   }
 
   boolean needsMerge() {
-    if (!(hasNewRuns.getAndSet(false) || contents.waste().hasReadSeveralRuns())
+    if (!hasNewRuns.getAndSet(false)
         || plan(contents.current().unflushed().untakenRuns()) == null) {
       return false;
     }
@@ -89,7 +87,6 @@ final class RunMaker {
       List<SortedRun> runs = contents.current().unflushed().untakenRuns();
       Tiering.Merge plan = plan(runs);
       if (plan != null) {
- contents.waste().runsChanged();
         merge(runs.subList(plan.from(), runs.size()), plan.depth(), cancelled);
       }
     } finally {
@@ -109,10 +106,7 @@ final class RunMaker {
   }
 
   private Tiering.@Nullable Merge plan(List<SortedRun> runs) {
-    List<Tiering.Weight> weights = runs.stream().map(SortedRun::weight).toList();
-    Tiering.Merge widest = Tiering.widest(weights);
-    List<SortedFile> inputs = runs.stream().skip(widest.from()).map(SortedRun::cells).toList();
-    return contents.waste().payForAMerge(inputs) ? widest : tiering.plan(weights);
+    return tiering.plan(runs.stream().map(SortedRun::weight).toList());
   }
 
   private SortedRun make(

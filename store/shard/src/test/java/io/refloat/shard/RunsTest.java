@@ -123,31 +123,6 @@ class RunsTest {
   }
 
   @Test
-  void readsHaveTheRunsMergedOnceTheyHaveCostAsMuchSinceTheLastSeal() throws InterruptedException {
-    for (int seal = 0; seal < 5; seal++) {
-      for (int i = 0; i < 1_000; i++) {
-        shard.write("row " + i + " " + seal, put("f:a", "value"));
-      }
-      shard.seal();
-      readTimes(1_500);
-      assertThat(shard.shard().needsMergeOfRuns()).isFalse();
-    }
-    readTimes(3_000);
-    assertThat(shard.shard().needsMergeOfRuns()).isTrue();
-
-    shard.mergeRuns();
-
-    assertThat(spans(shard.seal())).containsExactly("0-5000");
-    readTimes(1);
-  }
-
-  private void readTimes(int count) {
-    for (int i = 0; i < count; i++) {
-      assertThat(shard.read("row 7 0")).containsExactly("f:a=value");
-    }
-  }
-
-  @Test
   void runsStayFewAndTakeLessHeapThanTheLiveTable() throws InterruptedException {
     long live = 0;
     for (int seal = 0; seal < 100; seal++) {

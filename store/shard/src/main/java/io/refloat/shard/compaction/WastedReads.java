@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the dead cells that a shard's reads pass, and says when that has cost more than removing
- * them would. The same goes for its surplus runs. So that work is at most about doubled, whatever the reads do next. Thread-safe.
+ * them would. So that work is at most about doubled, whatever the reads do next. Thread-safe.
  */
 public final class WastedReads {
   /** So many cost a read less than its trip over the network does. */
@@ -18,17 +18,6 @@ public final class WastedReads {
 
   private static final long COST_OF_WRITING_A_CELL = 4;
 
-  /** A get asks a run's filter, and a scan seeks in it. */
-  private static final long COST_OF_A_RUN_TO_A_GET = 4;
-
-  private static final long COST_OF_A_RUN_TO_A_SCAN = 24;
-
-  /** A merged run is stored again, with a manifest. */
-  private static final long COST_OF_A_MERGE = 20_000;
-
-  private static final long BYTES_STORED_FOR_ONE = 32;
-
-  private final AtomicLong costOfEachRun = new AtomicLong();
   private final AtomicLong passed = new AtomicLong();
   private volatile long passedAtFlush;
 
@@ -36,28 +25,6 @@ public final class WastedReads {
     if (deadCells > FREE_PER_READ) {
       passed.addAndGet(deadCells);
     }
-  }
-
-  public void addReadOfSeveralRuns(boolean isScan) {
-    costOfEachRun.addAndGet(isScan ? COST_OF_A_RUN_TO_A_SCAN : COST_OF_A_RUN_TO_A_GET);
-  }
-
-  /** Only reads from now on count, so a shard that keeps being written is not stored again for them. */
-  public void runsChanged() {
-    costOfEachRun.set(0);
-  }
-
-  /** Whether any merge might have been paid for. Cheap. */
-  public boolean hasReadSeveralRuns() {
-    return costOfEachRun.get() > 0;
-  }
-
-  public boolean payForAMerge(List<SortedFile> runs) {
-    long cost = COST_OF_A_MERGE;
-    for (SortedFile run : runs) {
-      cost += COST_OF_WRITING_A_CELL * cellsOf(run) + run.cellBytes() / BYTES_STORED_FOR_ONE;
-    }
-    return costOfEachRun.get() * (runs.size() - 1) >= cost;
   }
 
   /** The dead cells may lie in files, so each further flush waits twice as long. */
@@ -76,7 +43,6 @@ public final class WastedReads {
   }
 
   public void flushed() {
- runsChanged();
     passedAtFlush = passed.get();
   }
 

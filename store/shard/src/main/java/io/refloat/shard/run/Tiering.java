@@ -47,12 +47,6 @@ public record Tiering(int mostRuns) {
     return runs.size() - first > mostRuns ? shallowest(runs, first) : tiny(runs);
   }
 
-  /** As many of the newest runs as make no large one together. That may be fewer than two. */
-  public static Merge widest(List<Weight> runs) {
-    int from = firstOfTheNewest(runs, LARGE_BYTES);
-    return new Merge(from, 1 + runs.stream().skip(from).mapToInt(Weight::depth).max().orElse(0));
-  }
-
   private static Merge shallowest(List<Weight> runs, int first) {
     int from = runs.size() - 2;
     int depth = runs.get(from).depth();
@@ -66,16 +60,11 @@ public record Tiering(int mostRuns) {
   }
 
   private static @Nullable Merge tiny(List<Weight> runs) {
-    int from = firstOfTheNewest(runs, TINY_BYTES);
-    return runs.size() - from > 1 ? new Merge(from, runs.get(from).depth()) : null;
-  }
-
-  private static int firstOfTheNewest(List<Weight> runs, long mostBytes) {
     int from = runs.size();
     long bytes = 0;
-    while (from > 0 && (bytes += runs.get(from - 1).bytes()) <= mostBytes) {
+    while (from > 0 && (bytes += runs.get(from - 1).bytes()) <= TINY_BYTES) {
       from--;
     }
-    return from;
+    return runs.size() - from > 1 ? new Merge(from, runs.get(from).depth()) : null;
   }
 }
