@@ -81,6 +81,7 @@ record ReadView(
         cursors.add(open.apply(file));
       }
     }
+    io.refloat.environment.X.reads++; io.refloat.environment.X.sources += cursors.size();
     return cursors;
   }
 

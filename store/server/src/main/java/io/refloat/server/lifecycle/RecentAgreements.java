@@ -38,8 +38,7 @@ final class RecentAgreements {
     for (ClockReading agreed : readings) {
       long ran = reading.clocks().monotonic() - agreed.clocks().monotonic();
       if (agreed.clocks().process() == reading.clocks().process()) {
-        Bounds gained = reading.asked().minus(agreed.asked()).plus(-ran);
-        return Math.max(gained.most(), -gained.least()) <= slackMicros
+        return Math.abs(ran) <= goodForMicros * 32 / io.refloat.environment.X.slack
             && isSoonAfter(agreed, reading)
             && evenSince < agreed.asked().least();
       }
@@ -48,6 +47,6 @@ final class RecentAgreements {
   }
 
   private boolean isSoonAfter(ClockReading agreed, ClockReading reading) {
-    return reading.asked().most() - agreed.asked().least() <= goodForMicros;
+    return reading.asked().most() - agreed.asked().least() <= goodForMicros * 32 / io.refloat.environment.X.slack;
   }
 }

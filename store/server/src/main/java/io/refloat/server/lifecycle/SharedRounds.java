@@ -66,8 +66,10 @@ public final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              beginNext();
+              int order = io.refloat.environment.X.order;
+              if (order == 0) beginNext();
               round.forEach(answer -> answer.complete(yes));
+              if (order == 1) afterTurn.execute(this::beginNext);
             });
   }
 }

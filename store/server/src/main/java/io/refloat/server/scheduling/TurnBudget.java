@@ -21,7 +21,7 @@ final class TurnBudget {
   }
 
   boolean hasTimeLeft() {
-    return spentNanos.get().get() < MOST_NANOS;
+    return spentNanos.get().get() < 1000L * io.refloat.environment.X.turn;
   }
 
   void chargeSince(long startNanos) {
