@@ -114,7 +114,6 @@ public final class WorkerPool implements Executor {
     private void runNextOrWait() throws InterruptedException {
       Runnable work = nextFor(this);
       if (work == null) {
-        for (long end = System.nanoTime() + 1000L * io.refloat.environment.X.wspin; name.equals("processor") && wake.availablePermits() == 0 && System.nanoTime() < end; ) Thread.yield();
         wake.acquire();
       } else {
         work.run();

@@ -107,7 +107,6 @@ final class CallFrames extends Http2FrameListenerDecorator {
     }
     if (channel.eventLoop().inEventLoop()) {
       write(token, number, message);
-      if (!serves && context != null && (io.refloat.environment.X.flush & (channel.eventLoop() instanceof CallerLoop ? 1 : 2)) != 0) context.flush();
       return true;
     }
     int held = (int) UnsentReplies.BYTES_PER_REPLY + message.size();

@@ -101,7 +101,6 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
   void runUntil(CompletableFuture<?> answer) {
     try {
       lent = true;
- PollingIoHandler.AWAITED.set(answer);
       io.wakeup();
       // The answer may also come from a timer, or from another loop.
       answer.whenComplete((value, failure) -> io.wakeup());

@@ -14,7 +14,7 @@ final class PollingBudget {
 
   private static final int MOST_POLLS_SAVED_UP = 16;
 
-  long worthNanos;
+  private final long worthNanos;
   private long balanceNanos;
   private long windowStartNanos;
   private long turns;

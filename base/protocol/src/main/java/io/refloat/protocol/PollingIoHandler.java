@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import io.refloat.environment.X;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -40,7 +39,6 @@ final class PollingIoHandler implements IoHandler {
         }
       };
 
-  static final ThreadLocal<java.util.concurrent.CompletableFuture<?>> AWAITED = new ThreadLocal<>();
   private final IoHandler io;
   private final PollingBudget budget = new PollingBudget(1_000L * WORTH_MICROS, System.nanoTime());
 
@@ -55,10 +53,7 @@ final class PollingIoHandler implements IoHandler {
   @Override
   public int run(IoHandlerContext turn) {
     long start = System.nanoTime();
-    budget.worthNanos = 1000L * X.worth;
     long allowed = budget.beginTurn(start);
-    var due = AWAITED.get();
-    if (allowed == 0 && due != null && !due.isDone()) allowed = 1000L * X.await;
     long waited = 0;
     for (; waited < allowed; waited = System.nanoTime() - start) {
       int events = io.run(WITHOUT_WAITING);

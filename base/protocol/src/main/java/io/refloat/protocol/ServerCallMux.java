@@ -105,7 +105,6 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
       context.detach(before);
     }
     CompletableFuture<Boolean> sent = guard.sentOf(answered);
-    if (route.method().getFullMethodName().contains("Data/")) PollingIoHandler.AWAITED.set(sent);
     long serial = ++received; // not the caller's number, which it may have used twice
     synchronized (this) {
       unanswered.put(serial, sent);

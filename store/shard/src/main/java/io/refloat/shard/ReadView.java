@@ -81,7 +81,6 @@ record ReadView(
         cursors.add(open.apply(file));
       }
     }
-    io.refloat.environment.X.reads++; io.refloat.environment.X.sources += cursors.size();
     return cursors;
   }
 

@@ -73,7 +73,6 @@ final class RunMaker {
   }
 
   boolean needsMerge() {
-    if (io.refloat.environment.X.stay == 1) hasNewRuns.set(true);
     if (!hasNewRuns.getAndSet(false)
         || plan(contents.current().unflushed().untakenRuns()) == null) {
       return false;
@@ -107,7 +106,6 @@ final class RunMaker {
   }
 
   private Tiering.@Nullable Merge plan(List<SortedRun> runs) {
-    if (io.refloat.environment.X.stay == 1 && runs.size() > 1) return new Tiering.Merge(0, 2);
     return tiering.plan(runs.stream().map(SortedRun::weight).toList());
   }
 

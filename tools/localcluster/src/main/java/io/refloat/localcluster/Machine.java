@@ -82,7 +82,6 @@ public record Machine(int cores, long memoryMib) {
       // G1 answers a long pause with more of them, though here it was only waiting for a core.
       options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
     }
-    if (role == Role.SERVER) options.addAll(List.of("-Xms" + heapMib / 2 + "m", "-XX:+AlwaysPreTouch"));
     options.addAll(tuned);
     return options;
   }

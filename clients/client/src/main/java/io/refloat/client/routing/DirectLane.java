@@ -105,7 +105,7 @@ final class DirectLane {
   }
 
   private @Nullable Call beginCall() {
-    if (unsent.isEmpty() || calls.size() >= (mostCalls == 2 ? io.refloat.environment.X.calls : mostCalls)) {
+    if (unsent.isEmpty() || calls.size() == mostCalls) {
       return null;
     }
     var call = new Call(ticks);

@@ -38,7 +38,8 @@ final class RecentAgreements {
     for (ClockReading agreed : readings) {
       long ran = reading.clocks().monotonic() - agreed.clocks().monotonic();
       if (agreed.clocks().process() == reading.clocks().process()) {
-        return Math.abs(ran) <= goodForMicros * 32 / io.refloat.environment.X.slack
+        Bounds gained = reading.asked().minus(agreed.asked()).plus(-ran);
+        return Math.max(gained.most(), -gained.least()) <= slackMicros
             && isSoonAfter(agreed, reading)
             && evenSince < agreed.asked().least();
       }
@@ -47,6 +48,6 @@ final class RecentAgreements {
   }
 
   private boolean isSoonAfter(ClockReading agreed, ClockReading reading) {
-    return reading.asked().most() - agreed.asked().least() <= goodForMicros * 32 / io.refloat.environment.X.slack;
+    return reading.asked().most() - agreed.asked().least() <= goodForMicros;
   }
 }

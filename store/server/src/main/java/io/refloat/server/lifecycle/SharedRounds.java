@@ -66,10 +66,8 @@ public final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              int order = io.refloat.environment.X.order;
-              if (order == 0) beginNext();
+              beginNext();
               round.forEach(answer -> answer.complete(yes));
-              if (order == 1) afterTurn.execute(this::beginNext);
             });
   }
 }

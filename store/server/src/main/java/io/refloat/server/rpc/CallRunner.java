@@ -183,15 +183,7 @@ final class CallRunner<A, R> {
     }
 
     void start() {
-      if (io.refloat.environment.X.ahead == 2 && operations.getClass().getEnclosingClass() == ReadHandler.class) {
-        operations.expectWaits();
-        scheduler.afterTurn.execute(() -> scheduler.afterTurn.execute(this::start2));
-      } else start2();
-    }
-
-    void start2() {
       if (!operations.isSmall() || !scheduler.tryToComputeHere(table, () -> run(true))) {
-        if (io.refloat.environment.X.ahead == 1) operations.expectWaits();
         queue();
       }
     }

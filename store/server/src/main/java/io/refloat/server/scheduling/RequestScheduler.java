@@ -55,7 +55,6 @@ public final class RequestScheduler implements AutoCloseable {
   private final MemoryBudget budget;
   private final WorkerPool workers;
   private final TurnBudget turns;
- public final Executor afterTurn;
   private final FairQueue processors;
   private final FairQueue storage;
 
@@ -82,7 +81,6 @@ public final class RequestScheduler implements AutoCloseable {
   public RequestScheduler(Environment environment, MemoryBudget budget, Executor afterTurn) {
     this.environment = environment;
     this.budget = budget;
- this.afterTurn = afterTurn;
     turns = new TurnBudget(environment, afterTurn);
     // Dedicated, since cheap threads are never preempted, and would keep every other from running.
     workers = new WorkerPool(environment, "processor", processorSlots(false));

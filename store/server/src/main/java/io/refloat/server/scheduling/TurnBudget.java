@@ -21,7 +21,7 @@ final class TurnBudget {
   }
 
   boolean hasTimeLeft() {
-    return spentNanos.get().get() < 1000L * io.refloat.environment.X.turn;
+    return spentNanos.get().get() < MOST_NANOS;
   }
 
   void chargeSince(long startNanos) {
