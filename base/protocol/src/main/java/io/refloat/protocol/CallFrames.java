@@ -107,6 +107,9 @@ final class CallFrames extends Http2FrameListenerDecorator {
     }
     if (channel.eventLoop().inEventLoop()) {
       write(token, number, message);
+      if (context != null && channel.eventLoop() instanceof CallerLoop) {
+        context.flush(); // before that loop wakes the callers whose answers made room for this
+      }
       return true;
     }
     int held = (int) UnsentReplies.BYTES_PER_REPLY + message.size();

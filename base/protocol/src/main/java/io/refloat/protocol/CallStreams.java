@@ -34,6 +34,9 @@ final class CallStreams {
           "refloat.files.Copies/AppendOne",
           "refloat.control.Hosting/Witness");
 
+  private static final Set<String> READS_OF_ROWS =
+      Set.of(DataGrpc.SERVICE_NAME + "/Read", DataGrpc.SERVICE_NAME + "/Scan");
+
   private static final String READS_OF_BLOCKS = "refloat.files.Copies/ReadMany";
 
   private CallStreams() {}
@@ -63,6 +66,10 @@ final class CallStreams {
    */
   static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
     return AWAITED.contains(method.getFullMethodName());
+  }
+
+  static boolean readsRows(MethodDescriptor<?, ?> method) {
+    return READS_OF_ROWS.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

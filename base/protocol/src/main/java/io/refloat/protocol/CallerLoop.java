@@ -104,6 +104,7 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
       io.wakeup();
       // The answer may also come from a timer, or from another loop.
       answer.whenComplete((value, failure) -> io.wakeup());
+      PollingIoHandler.await(answer.handle((value, failure) -> true)); // which keeps no row alive
       runWhile(() -> lent && !answer.isDone());
     } finally {
       if (!answer.isDone() || !tasks.isEmpty() || streak.length < STREAK) {

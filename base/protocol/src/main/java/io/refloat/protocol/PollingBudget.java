@@ -36,7 +36,16 @@ final class PollingBudget {
       windowStartNanos = nowNanos;
       turns = 0;
     }
-    if (isDense && balanceNanos >= longestNanos()) {
+    return allowance(isDense);
+  }
+
+  /** The same for a turn in which an answer is due, however seldom that is. */
+  long beginAwaiting() {
+    return allowance(true);
+  }
+
+  private long allowance(boolean isWorkNear) {
+    if (isWorkNear && balanceNanos >= longestNanos()) {
       return longestNanos();
     }
     add(worthNanos / TRIAL_DIVISOR);

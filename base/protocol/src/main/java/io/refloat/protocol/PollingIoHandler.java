@@ -6,6 +6,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.refloat.environment.Environment;
+import java.util.concurrent.Future;
 
 /**
  * Has an event loop poll for a moment before it sleeps, as far as its {@link PollingBudget} allows.
@@ -39,7 +40,16 @@ final class PollingIoHandler implements IoHandler {
         }
       };
 
+  /**
+   * The sleep before an awaited answer delays a caller, and that wait holds other loops' sleeps.
+   */
+  private static final int WORTHS_OF_AN_ANSWER = 3;
+
+  private static final ThreadLocal<Future<?>> AWAITED = new ThreadLocal<>();
+
   private final IoHandler io;
+  private final PollingBudget forAnswers =
+      new PollingBudget(1_000L * WORTHS_OF_AN_ANSWER * WORTH_MICROS, System.nanoTime());
   private final PollingBudget budget = new PollingBudget(1_000L * WORTH_MICROS, System.nanoTime());
 
   private PollingIoHandler(IoHandler io) {
@@ -50,20 +60,38 @@ final class PollingIoHandler implements IoHandler {
     return WORTH_MICROS > 0 ? loop -> new PollingIoHandler(plain.newHandler(loop)) : plain;
   }
 
+  /** Lets the loop that this thread runs poll until {@code answer} is done, while that pays. */
+  static void await(Future<?> answer) {
+    if (WORTH_MICROS > 0) {
+      AWAITED.set(answer);
+    }
+  }
+
   @Override
   public int run(IoHandlerContext turn) {
     long start = System.nanoTime();
     long allowed = budget.beginTurn(start);
+    return allowed == 0 && isAwaiting()
+        ? poll(turn, forAnswers, start, forAnswers.beginAwaiting())
+        : poll(turn, budget, start, allowed);
+  }
+
+  private static boolean isAwaiting() {
+    Future<?> answer = AWAITED.get();
+    return answer != null && !answer.isDone();
+  }
+
+  private int poll(IoHandlerContext turn, PollingBudget payer, long start, long allowed) {
     long waited = 0;
     for (; waited < allowed; waited = System.nanoTime() - start) {
       int events = io.run(WITHOUT_WAITING);
       if (events > 0 || !turn.canBlock()) {
-        budget.polled(waited, true);
+        payer.polled(waited, true);
         return events;
       }
       giveWay();
     }
-    budget.polled(waited, false);
+    payer.polled(waited, false);
     return io.run(turn);
   }
 

@@ -105,6 +105,9 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
       context.detach(before);
     }
     CompletableFuture<Boolean> sent = guard.sentOf(answered);
+    if (CallStreams.readsRows(route.method())) {
+      PollingIoHandler.await(sent);
+    }
     long serial = ++received; // not the caller's number, which it may have used twice
     synchronized (this) {
       unanswered.put(serial, sent);

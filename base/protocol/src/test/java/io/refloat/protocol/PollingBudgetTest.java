@@ -24,6 +24,22 @@ class PollingBudgetTest {
     assertThat(shareOfTimePolled(390)).isLessThan(0.02);
   }
 
+  @Test
+  void anAnswerIsPolledForAtAnyRateButOnlyWhileAnswersComeSoon() {
+    assertThat(pollsInAThousandWaitsOf(150_000)).isGreaterThan(750);
+    assertThat(pollsInAThousandWaitsOf(1_000_000)).isLessThan(25);
+  }
+
+  private int pollsInAThousandWaitsOf(long nanos) {
+    int polls = 0;
+    for (int i = 0; i < 1_000; i++) {
+      long allowed = budget.beginAwaiting();
+      budget.polled(Math.min(nanos, allowed), nanos <= allowed);
+      polls += allowed > 0 ? 1 : 0;
+    }
+    return polls;
+  }
+
   /** Over ten seconds, in which these gaps between its turns repeat. */
   private double shareOfTimePolled(long... gapsMicros) {
     long polled = 0;

@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The clocks that agreed with this server's a few milliseconds ago. One that has since kept pace with it still agrees. A busy server hears each of its file
- * nodes ten thousand times a second, and need not put every reading before the whole rule. Safe to
- * use from any thread: an update that is lost costs only a comparison.
+ * The clocks that agreed with this server's a few milliseconds ago. One that has since kept pace
+ * with it still agrees. A busy server hears each of its file nodes ten thousand times a second, and
+ * need not put every reading before the whole rule. Safe to use from any thread: an update that is
+ * lost costs only a comparison.
  */
 final class RecentAgreements {
   /** The tolerance of agreement grows by this part of itself. */

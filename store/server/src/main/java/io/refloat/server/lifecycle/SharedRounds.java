@@ -66,8 +66,9 @@ public final class SharedRounds {
         .get()
         .thenAccept(
             yes -> {
-              beginNext();
               round.forEach(answer -> answer.complete(yes));
+              // So the replies leave first, and the requests of this turn share the next round.
+              afterTurn.execute(this::beginNext);
             });
   }
 }

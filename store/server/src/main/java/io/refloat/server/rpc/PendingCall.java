@@ -118,9 +118,9 @@ final class PendingCall<A, R> {
   /** Takes one group's answers, and closes {@code meter} once they have been sent. */
   void answer(List<Integer> indexes, List<A> values, MemoryMeter meter) {
     long bytes = 0;
- for (A value : values) {
- bytes += operations.replyBytes(value);
-}
+    for (A value : values) {
+      bytes += operations.replyBytes(value);
+    }
     boolean kept;
     synchronized (this) {
       itemsLeft -= indexes.size();

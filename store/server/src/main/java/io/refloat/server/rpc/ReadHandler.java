@@ -237,10 +237,10 @@ public final class ReadHandler {
     @Override
     public long parts() {
       long parts = 0;
- for (Get get : gets) {
- parts += partsOf(get.getSelection());
-}
- return parts;
+      for (Get get : gets) {
+        parts += partsOf(get.getSelection());
+      }
+      return parts;
     }
 
     @Override

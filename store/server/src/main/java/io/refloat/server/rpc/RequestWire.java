@@ -91,7 +91,9 @@ final class RequestWire {
     selection.getRequiredFamiliesList().forEach(RequestWire::family);
     return new Selection(
         selection.getFamiliesList(),
-        selection.getColumnsCount() == 0 ? List.of() : selection.getColumnsList().stream().map(RequestWire::column).toList(),
+        selection.getColumnsCount() == 0
+            ? List.of()
+            : selection.getColumnsList().stream().map(RequestWire::column).toList(),
         saturated(selection.getMaxVersions()),
         selection.getFromMicros(),
         selection.getUntilMicros(),

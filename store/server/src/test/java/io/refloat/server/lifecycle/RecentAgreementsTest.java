@@ -17,6 +17,10 @@ class RecentAgreementsTest {
     recent.add(reading(2, 900_000, 1_000));
 
     assertThat(recent.cover(reading(1, 501_000, 2_000), 0)).isTrue();
+    assertThat(recent.cover(reading(1, 520_000, 21_000), 0)).as("kept pace").isTrue();
+    assertThat(recent.cover(reading(1, 520_000, 16_000), 0)).as("gained 5 ms").isFalse();
+    assertThat(recent.cover(reading(1, 515_000, 21_000), 0)).as("lost 5 ms").isFalse();
+    assertThat(recent.cover(reading(1, 530_000, 31_000), 0)).as("too long ago").isFalse();
     assertThat(recent.cover(reading(3, 501_000, 2_000), 0)).as("another process").isFalse();
     assertThat(recent.cover(reading(1, 700_000, 2_000), 0)).as("this clock stood still").isFalse();
     assertThat(recent.cover(reading(1, 501_000, 200_000), 0)).as("that one did").isFalse();
