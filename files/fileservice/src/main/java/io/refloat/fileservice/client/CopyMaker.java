@@ -10,9 +10,6 @@ import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesRequest;
-import io.refloat.protocol.files.FetchReply;
-import io.refloat.protocol.files.FetchRequest;
-import io.refloat.protocol.files.Source;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
@@ -21,15 +18,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Makes copies on file nodes, and passes over those that are slow. Thread-safe. */
 final class CopyMaker {
-  private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 8 << 20;
-
   private final Environment environment;
   private final NodeDirectory nodes;
   private final CopyPlacement placement;
@@ -54,50 +48,27 @@ final class CopyMaker {
   }
 
   /**
-   * Has other nodes fetch a segment from {@code holders} until three have it, or two for a seal,
-   * and returns them all. Settles for two rather than wait for a suspect; what is not {@linkplain
-   * CopyPlacement#isDurable durable} is {@code UNAVAILABLE}.
+   * Has other nodes fetch a segment from {@code holders} until three have it, and returns them all.
+   * Settles for two rather than wait for a suspect; what is not {@linkplain CopyPlacement#isDurable
+   * durable} is {@code UNAVAILABLE}.
    */
-  List<FileNodeInfo> spread(
-      SegmentId segment, long length, List<FileNodeInfo> holders, boolean forSeal) {
-    int wanted = forSeal ? CopyPlacement.MIN_COPIES : CopyPlacement.COPIES;
-    var all = new ArrayList<>(holders);
-    var tried = new HashSet<FileNodeInfo>();
-    var fetches = new CompletionQueue<FileNodeInfo, FetchReply>(environment);
-    Duration slowest = Duration.ofMillis(length * 1_000 / SLOWEST_FETCH_BYTES_PER_SECOND);
-    while (all.size() < wanted || !isDurable(all)) {
-      boolean desperate = !isDurable(all);
-      placement
-          .next(all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)))
-          .filter(target -> !desperate || helps(target, all))
-          .filter(tried::add)
-          .ifPresent(
-              target -> fetches.expect(target, fetch(target, segment, length, all, forSeal)));
-      if (fetches.isExhausted()) {
-        break;
-      }
-      // A node whose disk hangs still answers the ping, so a seal asks another one beside it.
-      Optional<Answer<FileNodeInfo, FetchReply>> answer =
-          forSeal
-              ? fetches.next(nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY).plus(slowest))
-              : Optional.of(fetches.next());
-      answer.filter(it -> it.reply() != null).map(Answer::from).ifPresent(all::add);
-      answer.filter(it -> it.reply() == null).map(Answer::from).ifPresent(nodes.health()::suspect);
-    }
-    if (!isDurable(all)) {
-      throw new StorageException(
-          Reason.UNAVAILABLE,
-          "cannot get segment " + segment + " onto two file nodes that cannot fail together");
-    }
-    return all;
+  List<FileNodeInfo> spread(SegmentId segment, long length, List<FileNodeInfo> holders) {
+    return new CopySpreader(nodes, segment, length, holders, false).run();
+  }
+
+  /**
+   * The same until two have it. The nodes with {@code shorter} copies get a head start, since they
+   * need fetch only what they lack.
+   */
+  List<FileNodeInfo> spreadForSeal(
+      SegmentId segment, long length, List<FileNodeInfo> holders, List<FileNodeInfo> shorter) {
+    var spreader = new CopySpreader(nodes, segment, length, holders, true);
+    spreader.beginWith(shorter);
+    return spreader.run();
   }
 
   boolean isDurable(List<FileNodeInfo> holders) {
     return placement.isDurable(holders);
-  }
-
-  private boolean helps(FileNodeInfo target, List<FileNodeInfo> holders) {
-    return isDurable(Stream.concat(holders.stream(), Stream.of(target)).toList());
   }
 
   /** Frees the room of a segment that will never be registered. What this misses expires. */
@@ -107,31 +78,6 @@ final class CopyMaker {
           DeleteCopiesRequest.newBuilder().setNode(node.name()).addSegments(segment.id().toProto());
       nodes.call(node, CopiesGrpc.getDeleteMethod(), request.build(), nodes.timeouts().diskCall());
     }
-  }
-
-  private CompletableFuture<FetchReply> fetch(
-      FileNodeInfo target,
-      SegmentId segment,
-      long length,
-      List<FileNodeInfo> holders,
-      boolean forSeal) {
-    var request =
-        FetchRequest.newBuilder()
-            .setNode(target.name())
-            .setSegment(segment.toProto())
-            .setLength(length)
-            .setForSeal(forSeal)
-            .setUrgent(true);
-    holders.forEach(
-        node ->
-            request.addSources(
-                Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
-    // A fetch may rightly take long, so first make sure that anyone is there.
-    Duration timeout = nodes.timeouts().call().plusSeconds(length / SLOWEST_FETCH_BYTES_PER_SECOND);
-    return nodes
-        .ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY))
-        .thenCompose(
-            _ -> nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
   }
 
   private record Ask(FileNodeInfo node, int repeat) {}

@@ -107,7 +107,7 @@ final class ReplicatedFileWriter implements FileWriter {
         copies.nodes().size() == copies.segment().grants().size()
             ? copies.nodes()
             : retries.call(
-                () -> maker.spread(copies.segment().id(), frames.length(), copies.nodes(), false));
+                () -> maker.spread(copies.segment().id(), frames.length(), copies.nodes()));
     return OpenSegment.sealed(copies.segment().id(), frames, holders);
   }
 

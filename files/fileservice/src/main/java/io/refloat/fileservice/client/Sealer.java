@@ -5,6 +5,7 @@ import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -150,9 +151,15 @@ final class Sealer {
 
   private Segment closeAt(SealChoice choice, Segment segment, List<Testimony> heard) {
     SegmentId id = SegmentId.of(segment.getId());
+    List<FileNodeInfo> shorter =
+        heard.stream()
+            .filter(
+                it -> it.standing() == Standing.WITNESS && !choice.holders().contains(it.node()))
+            .map(Testimony::node)
+            .toList();
     List<FileNodeInfo> holders =
         choice.needsCopying(maker::isDurable)
-            ? maker.spread(id, choice.frames().length(), choice.holders(), true)
+            ? maker.spreadForSeal(id, choice.frames().length(), choice.holders(), shorter)
             : choice.holders();
     var sealed = OpenSegment.sealed(id, choice.frames(), holders).toBuilder();
     if (nodes.allows(ClusterVersion.V6)) {

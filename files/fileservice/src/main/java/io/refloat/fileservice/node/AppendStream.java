@@ -318,5 +318,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     } catch (IOException e) {
       log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());
     }
+    from.copy.recordClosed();
   }
 }

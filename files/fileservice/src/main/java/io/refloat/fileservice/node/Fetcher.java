@@ -30,8 +30,8 @@ import java.util.function.IntConsumer;
 
 /**
  * Gets this node a sound copy of a segment, for repair and for sealers; and deletes surplus copies,
- * since the two must not cross. A copy is replaced only by a whole one that is longer than its own
- * valid prefix, so nothing is ever truncated.
+ * since the two must not cross. A copy is only extended, or replaced by a whole one that is longer
+ * than its own valid prefix, so nothing is ever truncated.
  */
 final class Fetcher {
   private static final int READ_BYTES = 1 << 20;
@@ -77,7 +77,7 @@ final class Fetcher {
     try {
       // Else a slow writer could take the copy past this length, and a rival sealer count on that.
       store.live(segment).ifPresent(LiveCopy::revoke);
-      if (!holds(segment, request, pace)) {
+      if (!completeOwn(segment, request, pace)) {
         download(segment, request, pace);
         folder.adoptDraft(segment);
         store.forget(segment);
@@ -119,12 +119,19 @@ final class Fetcher {
     }
   }
 
-  private boolean holds(SegmentId segment, FetchRequest request, IntConsumer pace) {
-    long length = request.getLength();
+  /** Makes the node's own copy durable at that length, or says that it must be replaced. */
+  private boolean completeOwn(SegmentId segment, FetchRequest request, IntConsumer pace) {
+    // A writer that dies has often sent its last frames to only some of the copies.
+    boolean mayExtend =
+        request.getForSeal() && store.live(segment).filter(LiveCopy::isAtRest).isPresent();
+    long least = request.getLength() - (mayExtend ? syncEvery(request) - 1 : 0);
     try (CopyFile file = folder.open(segment)) {
-      if (file.size() < length || file.scan(length, pace).length() < length) {
+      FrameRange have =
+          file.size() < least ? FrameRange.EMPTY : file.scan(request.getLength(), pace);
+      if (have.length() < least) {
         return false;
       }
+      appendRest(segment, file, have, request, pace);
       store.makeDurable(segment, file, syncEvery(request), pace);
       return true;
     } catch (IOException e) {
@@ -138,27 +145,33 @@ final class Fetcher {
 
   private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
       throws IOException {
-    var sources = new ArrayList<>(request.getSourcesList());
     try (CopyFile draft = folder.createDraft(segment)) {
-      FrameRange have = FrameRange.EMPTY;
-      long synced = 0;
-      while (have.length() < request.getLength()) {
-        Frames frames = readFromAny(sources, segment, have, request.getLength());
-        pace.accept((int) frames.range().length());
-        if (request.getForSeal()) {
-          folder.disk().admitLog(frames.range().length());
-        } else {
-          folder.disk().admitFile(frames.range().length(), request.getLength());
-        }
-        draft.write(have.length(), frames);
-        have = have.plus(frames.range());
-        // One great sync at the end would hold up every log on this disk.
-        if (have.length() - synced >= syncEvery(request)) {
-          draft.sync();
-          synced = have.length();
-        }
-      }
+      appendRest(segment, draft, FrameRange.EMPTY, request, pace);
       draft.sync();
+    }
+  }
+
+  private void appendRest(
+      SegmentId segment, CopyFile file, FrameRange held, FetchRequest request, IntConsumer pace)
+      throws IOException {
+    var sources = new ArrayList<>(request.getSourcesList());
+    FrameRange have = held;
+    long synced = have.length();
+    while (have.length() < request.getLength()) {
+      Frames frames = readFromAny(sources, segment, have, request.getLength());
+      pace.accept((int) frames.range().length());
+      if (request.getForSeal()) {
+        folder.disk().admitLog(frames.range().length());
+      } else {
+        folder.disk().admitFile(frames.range().length(), request.getLength());
+      }
+      file.write(have.length(), frames);
+      have = have.plus(frames.range());
+      // One great sync at the end would hold up every log on this disk.
+      if (have.length() - synced >= syncEvery(request)) {
+        file.sync();
+        synced = have.length();
+      }
     }
   }
 

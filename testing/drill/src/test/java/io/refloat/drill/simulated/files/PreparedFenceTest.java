@@ -3,14 +3,22 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +101,41 @@ class PreparedFenceTest {
 
           assertThat(it.client.list("", "", 9)).isEmpty();
         });
+  }
+
+  @Test
+  void copiesThatLackTheLastFrameAreExtendedAndNoneIsMadeAnew() {
+    RepairScenario.run(
+        scratch,
+        5,
+        10,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          Segment segment = it.segmentsOf(LOG).getFirst();
+          List<String> nodes = segment.getCopiesList().stream().map(Copy::getNode).toList();
+          nodes.subList(1, 3).forEach(node -> it.service.simulation.links().cut("client-2", node));
+          var _ = writer.append(new byte[1]);
+          it.driver.sleep(Duration.ofMillis(20));
+          it.service.clients.getLast().pause();
+          List<Object> files = inodesOf(segment, it.folder);
+
+          FencedLog fenced = it.client.fenceLog(LOG);
+
+          assertThat(inodesOf(segment, it.folder)).hasSize(3).isEqualTo(files);
+          it.node(nodes.getFirst()).kill();
+          assertThat(it.entriesIn(LOG, fenced)).isEqualTo(6);
+        });
+  }
+
+  private static List<Object> inodesOf(Segment segment, Path folder) throws IOException {
+    String name = SegmentId.of(segment.getId()).toString();
+    var inodes = new ArrayList<Object>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path copy : all.filter(it -> it.endsWith(name)).sorted().toList()) {
+        inodes.add(Files.readAttributes(copy, BasicFileAttributes.class).fileKey());
+      }
+    }
+    return inodes;
   }
 
   /** Only one copy has the last frame, and the disks of all other nodes but one hang. */
