@@ -68,6 +68,7 @@ public final class Coordinator implements AutoCloseable {
   private final PauseMonitor starvation;
   private final KnownCoordinators known;
   private final ClusterTopology topology;
+  private final FencePreparer fences;
   private final SilenceFeed silence = new SilenceFeed();
   private final DomainWatch domains;
   private final Timekeeping.Host clocks;
@@ -101,6 +102,7 @@ public final class Coordinator implements AutoCloseable {
     starvation = new PauseMonitor(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
     topology = new ClusterTopology(storage, known::all);
+    fences = new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
     this.environment = environment;
@@ -127,8 +129,7 @@ public final class Coordinator implements AutoCloseable {
             identity,
             known,
             topology,
-            new FencePreparer(
-                storage, topology, environment, settings.timeouts(), this::sealedAhead),
+            fences,
             seekers,
             starvation,
             environment,
@@ -230,7 +231,7 @@ public final class Coordinator implements AutoCloseable {
         };
     var next =
         new CoordinatorLeader(
-            term, settings, clocks, known::all, topology, stop, () -> leadership.set(null));
+            term, settings, clocks, known::all, topology, fences, stop, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
@@ -67,6 +68,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final AssignmentDriver assignments;
   private final Balancer balancer;
   private final UndoExpiry undoExpiry;
+  private final FencePreparer fences;
   private final WalFencer deadLogs;
   private final ClusterMetrics metrics;
   private final OperationLog operationLog;
@@ -88,6 +90,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       Timekeeping.Host clocks,
       Supplier<List<CoordinatorStatus>> coordinators,
       ClusterTopology topology,
+      FencePreparer fences,
       Consumer<String> stop,
       Runnable onEnd) {
     versions = new VersionSurvey(term, coordinators);
@@ -95,6 +98,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     announcer = new VersionAnnouncer(term, versions, settings.firstVersion());
     this.term = term;
     this.onEnd = onEnd;
+    this.fences = fences;
     transfers = new TransferRunner(term);
     undoExpiry = new UndoExpiry(term);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
@@ -109,17 +113,10 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
     var muster = new PlacementGate(detector, term.timeouts());
     var leases = new LeaseExpiries(term.environment());
-    vigil = new LivenessMonitor(term, detector, evictions, topology);
+    vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
-    stopPreparing =
-        term.silence()
-            .subscribe(
-                silent ->
-                    assignments
-                        .reassigner()
-                        .prepareForLossOf(
-                            it -> silent.suspected().contains(it.address().toString())));
+    stopPreparing = term.silence().subscribe(silent -> planHeirsOf(silent.suspected()));
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
@@ -224,6 +221,15 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     term.metrics().end();
     stopPreparing.run();
     onEnd.run();
+  }
+
+  private void prepareForLossOf(Set<String> addresses) {
+    planHeirsOf(addresses);
+    fences.prepareForServersAt(addresses);
+  }
+
+  private void planHeirsOf(Set<String> addresses) {
+    assignments.reassigner().prepareForLossOf(it -> addresses.contains(it.address().toString()));
   }
 
   private void touched(Object key) {

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.detection;
 
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -23,6 +25,7 @@ public final class LivenessMonitor {
   private final FailureDetector detector;
   private final Evictions evictions;
   private final ClusterTopology topology;
+  private final Consumer<Set<String>> prepareForLoss;
   private Runnable unsubscribe = () -> {};
   private SilentNodes actedOn = SilentNodes.NONE;
   private long probedNanos;
@@ -30,8 +33,10 @@ public final class LivenessMonitor {
   private boolean probing;
   private boolean askingCatalog;
 
+  /** {@code prepareForLoss} is given the addresses of servers whose recovery is likely to follow. */
   public LivenessMonitor(
-      Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology) {
+      Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology, Consumer<Set<String>> prepareForLoss) {
+ this.prepareForLoss = prepareForLoss;
     this.topology = topology;
     this.term = term;
     this.detector = detector;
@@ -106,8 +111,17 @@ public final class LivenessMonitor {
     if (server.stage() == ServerState.Stage.JOINING) {
       detector.expect(incarnation, server.rack());
     } else if (detector.watch(incarnation, server.rack())) {
-      new LivenessProbe(term, detector, evictions, server).attend();
+      new LivenessProbe(term, detector, evictions, server, () -> prepareForRefusers(state)).attend();
     }
+  }
+
+  /** All are named, so that a firewall around this coordinator is not taken for many deaths. */
+  private void prepareForRefusers(ClusterState state) {
+    prepareForLoss.accept(
+        state.servers().latest().stream()
+            .filter(it -> detector.isOutOfReach(it.incarnation()))
+            .map(it -> it.address().toString())
+            .collect(Collectors.toSet()));
   }
 
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {

@@ -45,13 +45,18 @@ final class LivenessProbe {
   private final FailureDetector detector;
   private final Evictions evictions;
   private final ServerState server;
+
+  /** Run once when a server that has been answering refuses, before anybody else is asked. */
+  private final Runnable onRefusal;
   private boolean hasAnswered;
+  private boolean hasRefused;
   private int failures;
   private boolean isPadded;
   private boolean paddedWasLost;
   private long paddedNanos;
 
-  LivenessProbe(Term term, FailureDetector detector, Evictions evictions, ServerState server) {
+  LivenessProbe(Term term, FailureDetector detector, Evictions evictions, ServerState server, Runnable onRefusal) {
+ this.onRefusal = onRefusal;
     this.evictions = evictions;
     this.term = term;
     this.detector = detector;
@@ -86,6 +91,7 @@ final class LivenessProbe {
       evict(transaction, death.get());
     } else if (answer instanceof CallResult.Replied) {
       hasAnswered = true;
+      hasRefused = false;
       failures = 0;
       detector.answered(server.incarnation());
       judgeSize();
@@ -114,6 +120,10 @@ final class LivenessProbe {
     boolean refuses =
         Network.refused(cause)
             && (hasAnswered || strands || detector.isSuspect(server.incarnation()));
+    if (refuses && hasAnswered && !hasRefused) {
+      hasRefused = true;
+      onRefusal.run();
+    }
     if (refuses || (strands && detector.isWalledOff(server.incarnation()))) {
       term.askOthersAbout(server, this::heardFromOthers);
     } else {
