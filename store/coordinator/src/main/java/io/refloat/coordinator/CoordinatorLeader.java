@@ -149,6 +149,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     state.unsettled().forEach(this::touched);
     react(transaction, List.of());
     vigil.begin(transaction);
+    // What this process found and sealed as a standby.
+    planHeirsOf(term.silence().current().lost());
+    fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
     new GarbageCollector(term).collect(transaction);
     undoExpiry.run(transaction);

@@ -159,8 +159,11 @@ public final class Reassigner {
             .filter(it -> logged.isLiving(it.incarnation()) && isFit.test(state, it.incarnation()))
             .toList();
     int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
+    // A verdict shows that most racks answer, even to a coordinator that has just begun.
+    boolean hasHeirs =
+        !term.silence().current().lost().isEmpty() || !gate.candidates(state, term.nanos()).isEmpty();
     // After the loss of most servers, more will probably be back by then.
-    if (2 * online >= state.shards().size() && !gate.candidates(state, term.nanos()).isEmpty()) {
+    if (2 * online >= state.shards().size() && hasHeirs) {
       planner.plan(transaction, owners, survivors);
     }
   }

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.detection;
 
+import java.util.LinkedHashMap;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -33,6 +34,7 @@ public final class FencePreparer {
   private final BiConsumer<StoragePath, List<Span>> onSealed;
   private final Metrics.Counter prepared;
   private final Map<StoragePath, Long> preparedAtNanos = new HashMap<>();
+  private final Map<StoragePath, List<Span>> sealed = new LinkedHashMap<>();
 
   /** {@code onSealed} is given each log with the spans that no fence will change. */
   public FencePreparer(
@@ -67,14 +69,24 @@ public final class FencePreparer {
   public synchronized void prepare(StoragePath path) {
     long now = environment.nanos();
     preparedAtNanos.values().removeIf(at -> now - at > betweenPreparations.toNanos());
+    sealed.keySet().retainAll(preparedAtNanos.keySet());
     if (preparedAtNanos.putIfAbsent(path, now) == null) {
       environment.start("prepare-fence", () -> run(path, now));
     }
   }
 
+  /** What {@code onSealed} was given of late. */
+  public synchronized Map<StoragePath, List<Span>> recentlySealed() {
+    return new LinkedHashMap<>(sealed);
+  }
+
   private void run(StoragePath path, long startNanos) {
     try {
-      onSealed.accept(path, storage.prepareFence(path));
+      List<Span> spans = storage.prepareFence(path);
+      synchronized (this) {
+        sealed.put(path, spans);
+      }
+      onSealed.accept(path, spans);
       prepared.increment();
       log.info("Prepared the fence of {} in {} ms", path, environment.since(startNanos).toMillis());
     } catch (StorageException e) {
