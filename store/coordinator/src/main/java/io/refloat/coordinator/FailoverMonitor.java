@@ -98,7 +98,9 @@ final class FailoverMonitor implements AutoCloseable {
       fences.prepareForServersAt(silent.suspected());
       return;
     }
-    if (!silent.suspected().contains(status.activeName())) {
+    boolean isSuspected = silent.suspected().contains(status.activeName());
+ runner.expectTakeover(isSuspected && !lost.contains(status.activeName()));
+    if (!isSuspected) {
       return;
     }
     long rank =

@@ -106,6 +106,11 @@ public final class Runner<S, C, E> implements AutoCloseable {
     standby.hurry(generation);
   }
 
+  /** Says whether {@link #takeOverFrom} may be about to follow. */
+  public void expectTakeover(boolean expected) {
+    standby.setInDoubt(expected);
+  }
+
   /** Where a generation's entries are. */
   public StoragePath logOf(long generation) {
     return context.archive().layout().log(generation);

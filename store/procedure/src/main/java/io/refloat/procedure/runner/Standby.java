@@ -31,6 +31,9 @@ final class Standby<S, C, E> {
   /** While storage answers but the log cannot be read, time counts this many times less. */
   private static final int BLIND_DISCOUNT = 3;
 
+  /** A read cannot be woken, so they are this much shorter while a verdict is awaited. */
+  private static final int QUICKER_IN_DOUBT = 10;
+
   private final Context<S, C, E> context;
   private final Environment environment;
   private final ProcedureStore<S, C, E> archive;
@@ -44,6 +47,7 @@ final class Standby<S, C, E> {
   private volatile ProcedureLogPosition position = ProcedureLogPosition.START;
   private volatile long latest = NOBODY;
   private volatile boolean deadBeforeKnown;
+  private volatile boolean isInDoubt;
   private Duration silence = Duration.ZERO;
   private boolean troubled;
 
@@ -90,6 +94,10 @@ final class Standby<S, C, E> {
   void hurry(long generation) {
     knownDead.accumulateAndGet(generation, Math::max);
   }
+
+  void setInDoubt(boolean inDoubt) {
+ isInDoubt = inDoubt;
+ }
 
   /** Returns once this process has taken over. */
   Claim<S, C, E> awaitClaim() throws InterruptedException {
@@ -142,7 +150,7 @@ final class Standby<S, C, E> {
     }
     LogReplayer.Found found;
     try {
-      found = replica.read(isKnownDead() ? Duration.ZERO : poll);
+      found = replica.read(isKnownDead() ? Duration.ZERO : isInDoubt ? poll.dividedBy(QUICKER_IN_DOUBT) : poll);
       troubled = false;
     } catch (StorageException e) {
       restAfter(e);
