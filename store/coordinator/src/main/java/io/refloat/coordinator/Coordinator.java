@@ -102,7 +102,8 @@ public final class Coordinator implements AutoCloseable {
     starvation = new PauseMonitor(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
     topology = new ClusterTopology(storage, known::all);
-    fences = new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
+    fences =
+        new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
     this.environment = environment;

@@ -1,6 +1,5 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
@@ -22,6 +21,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.detection.LivenessMonitor;
 import io.refloat.coordinator.gc.GarbageCollector;
 import io.refloat.coordinator.gc.UndoExpiry;

@@ -99,7 +99,7 @@ final class FailoverMonitor implements AutoCloseable {
       return;
     }
     boolean isSuspected = silent.suspected().contains(status.activeName());
- runner.expectTakeover(isSuspected && !lost.contains(status.activeName()));
+    runner.expectTakeover(isSuspected && !lost.contains(status.activeName()));
     if (!isSuspected) {
       return;
     }

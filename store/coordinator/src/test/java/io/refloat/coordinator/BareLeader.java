@@ -4,6 +4,7 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.TermMetrics;
 import io.refloat.coordinator.detection.ClusterTopology;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.time.Timekeeping;
@@ -30,12 +31,14 @@ final class BareLeader {
       SharedStorage storage,
       SilenceFeed silence) {
     var metrics = new TermMetrics(environment.metrics());
+    var topology = new ClusterTopology(storage, List::of);
     return new CoordinatorLeader(
         new Term(engine, environment, network, storage, SETTINGS.timeouts(), silence, metrics),
         SETTINGS,
         new Timekeeping.Host(new ProcessClocks(environment), "c", List::of),
         List::of,
-        new ClusterTopology(storage, List::of),
+        topology,
+        new FencePreparer(storage, topology, environment, SETTINGS.timeouts(), (_, _) -> {}),
         Assertions::fail,
         () -> {});
   }

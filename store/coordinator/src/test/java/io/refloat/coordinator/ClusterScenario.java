@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.ClusterTopology;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.gc.UnreferencedFiles;
 import io.refloat.coordinator.operations.CreateSnapshot;
 import io.refloat.coordinator.operations.CreateTable;
@@ -150,13 +151,15 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
     engine = next;
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     var term = new Term(next, outside, outside, storage, settings.timeouts());
+    var topology = new ClusterTopology(storage, List::of);
     leadership =
         new CoordinatorLeader(
             term,
             settings,
             new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
             List::of,
-            new ClusterTopology(storage, List::of),
+            topology,
+            new FencePreparer(storage, topology, outside, settings.timeouts(), (_, _) -> {}),
             Assertions::fail,
             () -> {});
     next.post(this::keepTime);

@@ -7,6 +7,7 @@ import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.ClusterTopology;
+import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.recovery.RecoverServer;
@@ -165,12 +166,14 @@ class LargeClusterTest {
   private CoordinatorLeader lead(Engine<ClusterState, ClusterChange, Effect> engine) {
     var storage = new WorldStorage(outside.world, new MemoryStorage(outside));
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var topology = new ClusterTopology(storage, List::of);
     return new CoordinatorLeader(
         new Term(engine, outside, servers, storage, settings.timeouts()),
         settings,
         new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
         List::of,
-        new ClusterTopology(storage, List::of),
+        topology,
+        new FencePreparer(storage, topology, outside, settings.timeouts(), (_, _) -> {}),
         Assertions::fail,
         () -> {});
   }

@@ -161,7 +161,8 @@ public final class Reassigner {
     int online = survivors.stream().mapToInt(it -> state.shardsOn(it.incarnation()).size()).sum();
     // A verdict shows that most racks answer, even to a coordinator that has just begun.
     boolean hasHeirs =
-        !term.silence().current().lost().isEmpty() || !gate.candidates(state, term.nanos()).isEmpty();
+        !term.silence().current().lost().isEmpty()
+            || !gate.candidates(state, term.nanos()).isEmpty();
     // After the loss of most servers, more will probably be back by then.
     if (2 * online >= state.shards().size() && hasHeirs) {
       planner.plan(transaction, owners, survivors);

@@ -1,7 +1,5 @@
 package io.refloat.coordinator.detection;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
@@ -15,6 +13,8 @@ import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Feeds the {@link FailureDetector} during one term, and carries out its verdicts and those of the
@@ -33,10 +33,16 @@ public final class LivenessMonitor {
   private boolean probing;
   private boolean askingCatalog;
 
-  /** {@code prepareForLoss} is given the addresses of servers whose recovery is likely to follow. */
+  /**
+   * {@code prepareForLoss} is given the addresses of servers whose recovery is likely to follow.
+   */
   public LivenessMonitor(
-      Term term, FailureDetector detector, Evictions evictions, ClusterTopology topology, Consumer<Set<String>> prepareForLoss) {
- this.prepareForLoss = prepareForLoss;
+      Term term,
+      FailureDetector detector,
+      Evictions evictions,
+      ClusterTopology topology,
+      Consumer<Set<String>> prepareForLoss) {
+    this.prepareForLoss = prepareForLoss;
     this.topology = topology;
     this.term = term;
     this.detector = detector;
@@ -111,7 +117,8 @@ public final class LivenessMonitor {
     if (server.stage() == ServerState.Stage.JOINING) {
       detector.expect(incarnation, server.rack());
     } else if (detector.watch(incarnation, server.rack())) {
-      new LivenessProbe(term, detector, evictions, server, () -> prepareForRefusers(state)).attend();
+      new LivenessProbe(term, detector, evictions, server, () -> prepareForRefusers(state))
+          .attend();
     }
   }
 

@@ -48,6 +48,7 @@ final class LivenessProbe {
 
   /** Run once when a server that has been answering refuses, before anybody else is asked. */
   private final Runnable onRefusal;
+
   private boolean hasAnswered;
   private boolean hasRefused;
   private int failures;
@@ -55,8 +56,13 @@ final class LivenessProbe {
   private boolean paddedWasLost;
   private long paddedNanos;
 
-  LivenessProbe(Term term, FailureDetector detector, Evictions evictions, ServerState server, Runnable onRefusal) {
- this.onRefusal = onRefusal;
+  LivenessProbe(
+      Term term,
+      FailureDetector detector,
+      Evictions evictions,
+      ServerState server,
+      Runnable onRefusal) {
+    this.onRefusal = onRefusal;
     this.evictions = evictions;
     this.term = term;
     this.detector = detector;

@@ -96,8 +96,8 @@ final class Standby<S, C, E> {
   }
 
   void setInDoubt(boolean inDoubt) {
- isInDoubt = inDoubt;
- }
+    isInDoubt = inDoubt;
+  }
 
   /** Returns once this process has taken over. */
   Claim<S, C, E> awaitClaim() throws InterruptedException {
@@ -150,7 +150,9 @@ final class Standby<S, C, E> {
     }
     LogReplayer.Found found;
     try {
-      found = replica.read(isKnownDead() ? Duration.ZERO : isInDoubt ? poll.dividedBy(QUICKER_IN_DOUBT) : poll);
+      found =
+          replica.read(
+              isKnownDead() ? Duration.ZERO : isInDoubt ? poll.dividedBy(QUICKER_IN_DOUBT) : poll);
       troubled = false;
     } catch (StorageException e) {
       restAfter(e);

@@ -10,11 +10,14 @@ import io.refloat.client.Scan;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectReply;
 import io.refloat.protocol.control.InspectRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +78,64 @@ class RackBlackoutTest {
           assertThat(early).isBetween(tails * 3 / 4, tails * 3 / 2);
           assertThat(logBytesReadBySurvivors(cluster)).isEqualTo(early);
         });
+  }
+
+  /** Its coordinator is far from the others, so that asking them for their opinion takes time. */
+  @Test
+  void aKilledServersHeirsReadItsTailBeforeTheFence(@TempDir Path scratch) {
+    RackedCluster.run(
+        4,
+        scratch,
+        UnaryOperator.identity(),
+        cluster -> {
+          cluster.simulation.links().delay(cluster.activeCoordinator().name, Duration.ofMillis(10));
+          cluster.servers.getLast().kill();
+          assertThatATailIsReadBeforeItsFence(cluster, cluster.servers.getLast().rack);
+        });
+  }
+
+  @Test
+  void soDoThoseOfARackThatHadTheActiveCoordinator(@TempDir Path scratch) {
+    RackedCluster.run(
+        5,
+        scratch,
+        UnaryOperator.identity(),
+        cluster -> {
+          String rack = cluster.activeCoordinator().rack;
+          cluster.coordinators.forEach(
+              it -> cluster.simulation.links().delay(it.name, Duration.ofMillis(10)));
+          cluster.sleep(3_000);
+          RackedCluster.pause(cluster.rack(rack));
+          assertThatATailIsReadBeforeItsFence(cluster, rack);
+        });
+  }
+
+  /** Until the fence no heir has a command, and so none has more shards than before. */
+  private static void assertThatATailIsReadBeforeItsFence(RackedCluster cluster, String lostRack)
+      throws InterruptedException {
+    Network network = cluster.simulation.driver().network();
+    Supplier<List<InspectReply>> survivors =
+        () ->
+            cluster.servers.stream()
+                .filter(it -> !it.rack.equals(lostRack))
+                .map(
+                    it ->
+                        network.call(
+                            new Address(it.name, RackedCluster.PORT),
+                            HostingGrpc.getInspectMethod(),
+                            InspectRequest.getDefaultInstance(),
+                            Duration.ofSeconds(1)))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    int before = survivors.get().stream().mapToInt(InspectReply::getOpenShards).sum();
+    while (survivors.get().stream().allMatch(it -> it.getLogBytesSplit() == 0)) {
+      cluster.sleep(1);
+    }
+    assertThat(survivors.get().stream().mapToInt(InspectReply::getOpenShards).sum())
+        .isPositive()
+        .isEqualTo(before);
   }
 
   private static long logBytesReadBySurvivors(RackedCluster cluster) {

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 final class RackedCluster {
   static final int RACKS = 5;
   private static final int SERVERS = 2 * RACKS;
-  private static final int PORT = 7_000;
+  static final int PORT = 7_000;
   static final List<Address> COORDINATORS =
       Stream.of(1, 2, 3).map(it -> new Address("coordinator-" + it, PORT)).toList();
 
