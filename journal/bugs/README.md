@@ -6,11 +6,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
-| C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open |
+| C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
-| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open |
-| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open |
+| C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open, and in the fault model |
+| C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open, and in the fault model |
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
@@ -21,7 +21,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | open |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | in part; the rest is Bigtable's rule |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](lost-rack-and-restart-stopped-the-catalog.md) | fixed for the default layouts |
-| K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | open |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | open, and in the fault model |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](quiet-table-slows-under-overload.md) | not reproduced |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](greedy-program-uses-up-the-catalogs-ballast.md) | open |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | open |
