@@ -86,7 +86,7 @@ final class SendQueue {
     return !queue.isEmpty()
         && !heldBack
         && hasRoom()
-        && (calls < io.refloat.environment.X.get("calls", USUAL_CALLS) || (calls < key.kind().maxCalls && (full || heldUp)));
+        && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
   }
 
   boolean isWorthwhile() {

@@ -90,7 +90,7 @@ final class CopyStreams implements CopyStream.Observer {
     long now = environment.nanos();
     // Calls share a stream that lasts for about a second, so they gain only if they come often.
     boolean asCalls =
-        sync && io.refloat.environment.X.get("nocalls", 0) == 0
+        sync
             && now - progressAtNanos < nodes.timeouts().lag().toNanos()
             && nodes.allows(ClusterVersion.V7);
     sent = sent.plus(frames.range());

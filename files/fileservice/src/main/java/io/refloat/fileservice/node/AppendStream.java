@@ -49,7 +49,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   private volatile @Nullable Target target;
   private FrameRange written = FrameRange.EMPTY;
   private long syncedLength;
-  private java.nio.channels.FileChannel direct;
   private boolean ended;
 
   /** What the streams of one node share. */
@@ -278,14 +277,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     } else {
       host.folder().disk().admitFile(bytes, written.length() + bytes);
     }
-    if (io.refloat.environment.X.get("direct", 0) > (to.copy.forLog() ? 0 : 1) && bytes > 65536) {
-      if (direct == null) {
-        direct = host.folder().openDirect(to.segment);
-      }
-      to.file.writeDirectly(direct, written.length(), frames);
-    } else {
-      to.file.write(written.length(), frames);
-    }
+    to.file.write(written.length(), frames);
     written = written.plus(frames.range());
   }
 
@@ -321,7 +313,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     if (!from.copy.forLog()) {
       host.store().forget(from.segment);
     }
-    try (CopyFile _ = from.file; var _ = direct) {
+    try (CopyFile _ = from.file) {
       from.padding.remove();
     } catch (IOException e) {
       log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());

@@ -54,21 +54,6 @@ final class CopyFile implements Closeable {
     put(offset, frames.bytes());
   }
 
-  private static final ThreadLocal<ByteBuffer> ALIGNED =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect((1 << 20) + 4096).alignedSlice(4096));
-
-  void writeDirectly(FileChannel direct, long offset, Frames frames) throws IOException {
-    ByteBuffer bytes = frames.bytes();
-    int at = (int) (-offset & 4095);
-    int end = bytes.limit() - (int) ((offset + bytes.limit()) & 4095);
-    put(offset, bytes.slice(0, at));
-    while (at < end) {
-      ByteBuffer part = ALIGNED.get().clear().put(bytes.slice(at, Math.min(1 << 20, end - at)));
-      at += disk.write(direct, part.flip(), offset + at);
-    }
-    put(offset + end, bytes.slice(end, bytes.limit() - end));
-  }
-
   void writeZeros(long offset, int length) throws IOException {
     put(offset, ByteBuffer.allocate(length));
   }

@@ -129,10 +129,6 @@ final class CopyFolder implements AutoCloseable {
     return new CopyFile(disk, segment, disk.open(pathOf(segment), READ));
   }
 
-  FileChannel openDirect(SegmentId segment) throws IOException {
-    return disk.open(pathOf(segment), WRITE, com.sun.nio.file.ExtendedOpenOption.DIRECT);
-  }
-
   CopyFile createDraft(SegmentId segment) throws IOException {
     return make(segment, draftOf(segment), CREATE, TRUNCATE_EXISTING, WRITE);
   }

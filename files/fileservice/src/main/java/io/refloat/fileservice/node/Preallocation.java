@@ -28,8 +28,7 @@ final class Preallocation {
   void prepare(long offset, long length) throws IOException {
     framesEnd = offset + length;
     if (framesEnd > zerosEnd && offset >= STEP_BYTES && length > 0 && length <= SMALL_BYTES) {
-      long step = io.refloat.environment.X.get("step", 64) << 10;
-      zerosEnd = (framesEnd / step + 1) * step;
+      zerosEnd = (framesEnd / STEP_BYTES + 1) * STEP_BYTES;
       // A page at a time, or the kernel would cache them, and count them as written, as one.
       for (long page = framesEnd / PAGE_BYTES + 1; page < zerosEnd / PAGE_BYTES; page++) {
         file.writeZeros(page * PAGE_BYTES, PAGE_BYTES);

@@ -210,7 +210,7 @@ public final class Witnesses implements AutoCloseable {
   }
 
   boolean hasAnotherRackAgreedSince(long micros) {
-    return anotherRackAgreedAt.get() >= micros || io.refloat.environment.X.get("noclock", 0) == 1;
+    return anotherRackAgreedAt.get() >= micros;
   }
 
   boolean isAhead(ClockReading reading) {

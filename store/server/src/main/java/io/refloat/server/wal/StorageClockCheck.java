@@ -63,9 +63,6 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
 
   @Override
   public CompletableFuture<Boolean> clocksAgree() {
-    if (io.refloat.environment.X.get("noclock", 0) == 1) {
-      return CompletableFuture.completedFuture(true);
-    }
     return log.showsClocks() ? rounds.join() : CompletableFuture.completedFuture(false);
   }
 

@@ -239,7 +239,7 @@ public final class WriteAheadLog {
   }
 
   private boolean hasRoom() {
-    return inFlight.size() < io.refloat.environment.X.get("fly", APPENDS_IN_FLIGHT) && bytesInFlight < LogWriter.UNBLOCKED_BYTES;
+    return inFlight.size() < APPENDS_IN_FLIGHT && bytesInFlight < LogWriter.UNBLOCKED_BYTES;
   }
 
   /**
@@ -248,11 +248,11 @@ public final class WriteAheadLog {
    */
   private boolean isWorthWaiting() {
     Append oldest = inFlight.peek();
-    return oldest != null && io.refloat.environment.X.get("two", 0) == 0
+    return oldest != null
         && !hurried
         && !next.awaited
-        && environment.nanos() - oldest.sentNanos() < QUICK_APPEND_NANOS * io.refloat.environment.X.get("quick", 1)
-        && usualNanos < QUICK_APPEND_NANOS * io.refloat.environment.X.get("quick", 1);
+        && environment.nanos() - oldest.sentNanos() < QUICK_APPEND_NANOS
+        && usualNanos < QUICK_APPEND_NANOS;
   }
 
   /** If only the beat is lacking, sets an alarm for it. */

@@ -44,7 +44,7 @@ public final class LogEntryCodec {
     ByteBuffer block = BlockCodec.pack(new ByteReader(edits));
     int size =
         Math.max(LONGEST_HEADER_BYTES + block.limit(), Math.ceilDiv(edits.length, GREATEST_RATIO));
-    if (size > edits.length - edits.length / io.refloat.environment.X.get("lz", 3)) {
+    if (size > edits.length / 3 * 2) {
       entriesToPass = ENTRIES_PASSED_AFTER_A_MISS;
       return edits;
     }
