@@ -71,6 +71,11 @@ public final class AnchoredClock {
     return local.asking();
   }
 
+  /** Reads no clock, since every change and read asks for them. */
+  public TimeSteps steps() {
+    return local.steps();
+  }
+
   public ClockReading ownReading() {
     // In this order, so that a leap which the values show is counted as missed.
     ProcessClocks.Values values = clocks.read();

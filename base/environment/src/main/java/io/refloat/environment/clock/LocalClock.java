@@ -57,6 +57,10 @@ public final class LocalClock {
         : new State(now, last.offset(), last.missed(), last.evenSince(), last.steps());
   }
 
+  TimeSteps steps() {
+    return state.steps();
+  }
+
   synchronized ClockReading.@Nullable OwnAnchor anchor() {
     State now = look();
     if (now.offset() == null) {

@@ -148,7 +148,12 @@ final class CopyStreams implements CopyStream.Observer {
 
   /** Whether any stream has ended, so that nothing more can be stored on every copy. */
   boolean isBroken() {
-    return streams.stream().anyMatch(stream -> stream.ending().isPresent());
+    for (CopyStream stream : streams) {
+      if (stream.ending().isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The nodes whose stream has ended by their own fault, rather than by a fence. */
@@ -244,13 +249,16 @@ final class CopyStreams implements CopyStream.Observer {
       return;
     }
     oldest.measured = true;
-    long[] heardAfter =
-        streams.stream()
-            .filter(oldest::isStoredBy)
-            .mapToLong(stream -> stream.heardAtNanos() - oldest.sentAtNanos)
-            .sorted()
-            .toArray();
-    health.recordScatter(Duration.ofNanos(heardAfter[1] - heardAfter[0]));
+    long first = Long.MAX_VALUE;
+    long second = Long.MAX_VALUE;
+    for (CopyStream stream : streams) {
+      if (oldest.isStoredBy(stream)) {
+        long heardAfter = stream.heardAtNanos() - oldest.sentAtNanos;
+        second = Math.min(second, Math.max(first, heardAfter));
+        first = Math.min(first, heardAfter);
+      }
+    }
+    health.recordScatter(Duration.ofNanos(second - first));
   }
 
   private int copiesWith(Batch batch) {

@@ -288,9 +288,12 @@ final class ReplicatedLogWriter implements LogWriter {
    * recovery takes away. Only the first writer to suspect a node pays.
    */
   private void moveEarlyFrom(List<FileNodeInfo> slow) {
+    if (slow.isEmpty()) {
+      return;
+    }
     PeerHealth health = nodes.health();
     boolean silent = slow.stream().anyMatch(nodes::isSilent);
-    if (slow.isEmpty() || !(silent || health.canAffordEarlyMove())) {
+    if (!silent && !health.canAffordEarlyMove()) {
       return;
     }
     Optional<OpenSegment> spare = spares.takeClearOf(slow);

@@ -104,6 +104,9 @@ final class LiveCopy {
         return false;
       }
       acknowledged = frames;
+      if (followers.isEmpty()) {
+        return true;
+      }
       satisfied = followers.stream().filter(follower -> follower.entry < frames.end()).toList();
       followers.removeAll(satisfied);
     }

@@ -118,7 +118,7 @@ public final class ServerClock {
   }
 
   public TimeSteps steps() {
-    return anchored.now().steps();
+    return anchored.steps();
   }
 
   /** The latest running time that is known to be recorded or marked, or 0. */
