@@ -19,6 +19,7 @@ final class SendQueue {
   static final int FULL_BATCH_BYTES = 2 << 20;
 
   private static final int USUAL_CALLS = 2;
+  private static final int CALLS_OF_AWAITED_BATCHES = 16;
 
   /**
    * Small batches gather while calls are out, but each call holds them up only this long. It adds
@@ -86,7 +87,18 @@ final class SendQueue {
     return !queue.isEmpty()
         && !heldBack
         && hasRoom()
-        && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
+        && (calls < USUAL_CALLS
+            || (calls < key.kind().maxCalls && (full || heldUp || isAwaitedBatch())));
+  }
+
+  /**
+   * Its caller adds nothing until it is answered. See journal/decisions/write-path-third-pass.md.
+   */
+  private boolean isAwaitedBatch() {
+    return key.kind() == RequestKind.WRITE
+        && calls < CALLS_OF_AWAITED_BATCHES
+        && queue.element().request.awaited
+        && isWorthwhile();
   }
 
   boolean isWorthwhile() {
