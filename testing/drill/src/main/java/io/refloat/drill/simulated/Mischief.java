@@ -133,6 +133,23 @@ final class Mischief {
     return kind != Kind.PAUSE;
   }
 
+  /**
+   * Stops a server and its clocks just as storage has said that its log is not fenced, and returns
+   * when it has woken to that answer and to reads that its heir has outdated. Random faults seldom
+   * do all of that.
+   */
+  void suspendBeforeAnAnswer(String host) throws InterruptedException {
+    Member<?> server = store.server(host);
+    Duration lasting = longEnoughToBeReplaced();
+    log.info("At {}: {} is to be suspended for {}", store.simulation.elapsed(), server, lasting);
+    faults++;
+    server.struck = true;
+    server.trap = new Member.Trap(Faults.Call.APPEND, true, server.process()::suspend);
+    temptation.offer(host, lasting);
+    driver.sleep(lasting);
+    server.heal();
+  }
+
   boolean isOver() {
     return over;
   }

@@ -14,6 +14,7 @@ import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
+import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.simulation.SimulatedNode;
@@ -226,6 +227,10 @@ public final class SimulatedRun {
     }
     long from = load.now();
     var mischief = new Mischief(store, knobs, new Temptation(load, driver));
+    ServerLocation owner = knobs.lease().isZero() ? load.shards().getFirst().server() : null;
+    if (owner != null) {
+      mischief.suspendBeforeAnAnswer(owner.getName());
+    }
     store.wiretap.onClose(plan.table(), mischief::ambush);
     store.wiretap.onInheritance(mischief::ambushRecovery);
     var stalker = new Stalker(store, mischief);
