@@ -33,6 +33,7 @@ final class ModelWorker {
   private final CheckedRequests requests;
   private final List<OwnedRow> rows = new ArrayList<>();
   private final Set<ByteString> givenUp = new HashSet<>();
+  private boolean hasReadAcrossADrop;
 
   ModelWorker(
       int number,
@@ -80,7 +81,10 @@ final class ModelWorker {
   /** However many workers there are, the table meets an operation about equally often. */
   private void send(OwnedRow row) throws InterruptedException {
     int percent = random.nextInt(100);
-    if (chooser.oneIn(8 * plan.workers())) {
+    if (!hasReadAcrossADrop && row.profile == OwnedRow.Profile.MANY_COLUMNS) {
+      hasReadAcrossADrop = true;
+      giveUpUnless(readAcrossADrop(row), row);
+    } else if (chooser.oneIn(8 * plan.workers())) {
       table.inTurn(() -> operate(row));
     } else if (percent < 52) {
       giveUpUnless(requests.write(row, chooser.change(row)), row);
@@ -130,12 +134,28 @@ final class ModelWorker {
     if (piece.cells().stream().mapToLong(cell -> cell.value().size()).sum() < FULL_PIECE_BYTES) {
       return;
     }
-    String family = piece.cells().getLast().family();
     switch (random.nextInt(4)) {
-      case 0 -> table.inTurn(() -> table.dropAndAdd(chooser.limits(family)));
+      case 0 -> dropLastFamilyOf(piece);
       case 1 -> table.inTurn(() -> table.reshape(row.key, chooser));
       default -> {}
     }
+  }
+
+  /**
+   * Makes sure that the row has several pieces and cells in every family, and then drops the family
+   * in which a read stands. That is done once and early, while a drop takes little away. Returns false if a write's outcome is unknown.
+   */
+  private boolean readAcrossADrop(OwnedRow row) throws InterruptedException {
+    if (!requests.write(row, chooser.widening())
+        || !requests.write(row, chooser.changeAtBothEnds())) {
+      return false;
+    }
+    requests.readInPieces(row, DrawnSelection.EVERYTHING, this::dropLastFamilyOf);
+    return true;
+  }
+
+  private void dropLastFamilyOf(Row piece) throws InterruptedException {
+    table.inTurn(() -> table.dropAndAdd(chooser.limits(piece.cells().getLast().family())));
   }
 
   private boolean writeAndGet(OwnedRow row) {

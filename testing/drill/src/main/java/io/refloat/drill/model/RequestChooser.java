@@ -92,7 +92,7 @@ final class RequestChooser {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private DrawnChange widening() {
+  DrawnChange widening() {
     String family = family();
     return new DrawnChange(
         IntStream.range(0, WIDE_COLUMNS)
