@@ -270,6 +270,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | As strict. The same assertions, on every page that got a metric or an alert from it |
 | `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | The old limit was wrong: it forbade the wait without which a put is lost. The new one still fails if the wait of 2 s is repeated, and the case that lost the put is added |
 | `WokenHostTest`, `StoreOnOldDisksTest`, `StoredFormatsTest`, `EditFuzz`, and the planted `raised-limits-bring-back` | | More cases and samples, and version 8 | As strict. No assertion went |
+| The planted `pieces-skip-a-family` | Patched the shard's reader alone. Servers now refuse such a read, so the bug did no harm and was [not caught](decisions/planted-bugs.md#at-version-8) | Also takes that refusal away. The same command | Not yet judged |
+| The simulation, and the model of chaos | | A seed with no lease begins with a suspended server. Each heavy worker reads one wide row across a drop. Nothing was removed, but those seeds' schedules differ | Not yet judged |
 
 ## Those that were still called weaker
 

@@ -172,3 +172,14 @@ All 36 were run at `000e8d0e`, each with its own check, and all were caught. Tha
 We did not run the same seeds without the bugs at that commit.
 
 With small appends sent as calls, chaos caught `ack-before-sync` in 485 s, so 270 s is too short a wait for it. For a quick verdict, add `drill simulation --file-service --seed 0 --seeds 100 --failures 1` to the command. That caught it in 8 s.
+
+## At version 8
+
+[The closing runs](../runs/closing-runs-at-version-8.md#planted-bugs) have every verdict. Two bugs had none after many minutes, for different reasons.
+
+- **`confirm-by-a-round-under-way`** shows only with no read lease, which is how servers are shipped but only one seed in five. The server must also stop, clocks and all, between storage's answer and its arrival.
+  Every seed with no lease now begins with that fault (`Mischief.suspendBeforeAnAnswer`), and seed 1 shows a stale read.
+  Our first try held back storage's answers from a server that ran on. That caught nothing: a confirmation that is late is given up, and the append that replaces it meets the fence.
+- **`pieces-skip-a-family`** had become harmless. We first took it for a rare catch, and had the model read a wide row across a drop on purpose. That still showed nothing.
+  A print in the planted line showed that it was reached, and that the server then refused the reply, as it does [since reads keep to their families](../../store/server/src/main/java/io/refloat/server/rpc/FamilyCheck.java).
+  The patch now removes that refusal too, and seed 4 catches it. We kept the aimed read.

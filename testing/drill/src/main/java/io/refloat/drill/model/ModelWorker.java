@@ -143,7 +143,8 @@ final class ModelWorker {
 
   /**
    * Makes sure that the row has several pieces and cells in every family, and then drops the family
-   * in which a read stands. That is done once and early, while a drop takes little away. Returns false if a write's outcome is unknown.
+   * in which a read stands. That is done once and early, while a drop takes little away. Returns
+   * false if a write's outcome is unknown.
    */
   private boolean readAcrossADrop(OwnedRow row) throws InterruptedException {
     if (!requests.write(row, chooser.widening())
