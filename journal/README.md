@@ -134,6 +134,7 @@ The rest of this page lists every decision, by area.
 - [A server's requests, without changing threads](decisions/server-request-path.md)
 - [The client's and the transport's part of a request](decisions/client-request-path.md)
 - [Reads, second pass: where a get's time goes](decisions/reads-second-pass.md)
+- [Reads, third pass: the order of a loop's work](decisions/reads-third-pass.md)
 - [Writes, from the caller to three disks: a second pass](decisions/write-path-second-pass.md)
 - [Small calls in frames of their own](decisions/call-frames.md). HTTP/2 extension frames, and no second protocol.
 - [Loops that poll before they sleep](decisions/polling-loops.md)
