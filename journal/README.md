@@ -136,6 +136,7 @@ The rest of this page lists every decision, by area.
 - [Reads, second pass: where a get's time goes](decisions/reads-second-pass.md)
 - [Reads, third pass: the order of a loop's work](decisions/reads-third-pass.md)
 - [Writes, from the caller to three disks: a second pass](decisions/write-path-second-pass.md)
+- [Writes, third pass: three regressions that we could not find](decisions/write-path-third-pass.md)
 - [Small calls in frames of their own](decisions/call-frames.md). HTTP/2 extension frames, and no second protocol.
 - [Loops that poll before they sleep](decisions/polling-loops.md)
 - [Reads that pass the router's lock](decisions/direct-reads.md)
