@@ -71,6 +71,12 @@ These runs were on two cores with `-Xmx1g`, while the rest of the machine was bu
 | seed 993923699 | 132,453 | 31 | 60.3 s | **failed** after a power cut: a coordinator was active after 36 s, and all shards were open after 50 s |
 | seed 11627574 | 106,276 | 19 | 62.7 s | **failed** likewise: 36 s and 60 s |
 
+## A coordinator no longer resigns for a brief starvation
+
+In [the check of version 8](../runs/promise-check-version-8.md), a coordinator on two cores resigned twice, half a minute into the recovery from a power cut. Its servers were too busy opening shards to answer for 2 s.
+That limit now stretches with the others, up to threefold, and `SlowCoordinatorTest` failed without that. A standby also counted the time before a generation began against it, when it judged whether servers could find it. That fix has no test.
+Standbys still take over when starved file nodes hold the procedure log up for seconds. **The same seed still broke the 60 s afterwards,** with 102 and 95 s where it had taken 107 and 101, and one coordinator still resigned.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

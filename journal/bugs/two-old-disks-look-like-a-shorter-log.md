@@ -184,7 +184,7 @@ We looked for neighbouring cases:
   A server now keeps each report of files or of a manifest until that coordinator has outlived it by a second, and otherwise repeats it to the next (`FileReports`). Reports were numbered already, so nothing is lost at all.
   A lost move, split or merge cannot be repeated like that, since only the coordinator knew the rest of its record. Heartbeats carry a server's highest epoch, and one that the coordinator has never given out is listed as a loss. Such shards can stay offline.
 
-`StoreOnOldDisksTest` rolls every disk back, under a writer, a reader and an operator. With the comparison taken out, each got the older answer.
+`StoreOnOldDisksTest` rolls every disk back, under a writer, a reader and an operator. With the comparison taken out, each got the older answer. Its cases of a lost submission, flush and move each failed without their cure too.
 
 The write itself is still lost: the client has not kept its bytes, and if it had, putting them back after other writes would be another wrong answer.
 A client that never saw the write cannot tell its answers from those of the first history. And if every client that saw it has ended, the argument above holds for every machine.

@@ -92,3 +92,16 @@ A safepoint stops the echoing thread too. So if all of a small rack's processes 
 In two runs of the independent check on starved cores there was a verdict only for racks that it had stopped. That is minutes, so it gives no rate of false verdicts. Nothing was measured on a real network, or with 600 machines.
 
 A coordinator blames no node that it has never heard. So one that starts after a rack has fallen silent uses the slow limit.
+
+## A rack that keeps being suspected
+
+[On separate machines](../runs/separate-machines-with-quick-verdicts.md) a healthy machine was evicted at its fourth brief silence in 40 s. The limit had forgotten each within seconds. [Repeated full collections](preparing-the-fence.md#false-alarms-and-slow-cases) did the same once.
+
+| option | verdict |
+|---|---|
+| Remember every rack's silences for longer, for all | Not built. Among many racks one has always stalled lately, so every real loss would take 0.5 s to find |
+| A longer limit for any domain of two or three processes | Not built. That is every machine, and machines fail far more often than racks |
+| **Each suspicion in the last minute, but for the longest, adds its length to that domain's own limit** | Chosen. One stall changes nothing, three of 0.1 s double the limit, and it never passes 0.5 s |
+
+`DomainWatchTest` has that machine's history, and failed before. The price is that an unsteady machine's real loss is found up to 0.33 s later.
+A *first* stall of all of a rack's processes for 0.2 s still evicts it. Nothing in that time tells it from a loss.

@@ -46,7 +46,7 @@ With free processors (`BystandersTest`), every surviving rack had a request that
 | Append beside any confirmation that takes 25 ms | 47, 43, 64, 49. Dropped: it adds appends when all nodes are slow, and refused a read that `ReadLeaseTest` expects to be answered |
 | **Give up on a copy that is 25 ms behind its peers** (`TokenChecks`) | 41, 64, 58, 46 |
 
-A server that asks a witness in the lost rack for the time can still wait 100 ms. With both leaders lost, two seeds of eight once kept orphans away for 400 ms where the others took 230. That was not traced.
+A server that asks a witness in the lost rack for the time can still wait 100 ms. With both leaders lost, two seeds of eight once kept orphans away for 400 ms where the others took 230. That was [a gap between a client's questions](killed-server-and-both-leaders.md#changes).
 
 Repair used to begin copying the sealed segments at once, since it yielded only to a node that had been dead for 2 s. It now yields from the first such seal, and a new leader's chores begin after a second. Neither was timed by itself.
 
