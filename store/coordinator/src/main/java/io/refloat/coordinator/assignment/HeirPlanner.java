@@ -129,13 +129,17 @@ final class HeirPlanner {
         .findAny();
   }
 
-  /** For a server that has a plan. */
-  void sendTail(DeadLog log) {
+  /** For a server that has a plan. Splitters hear first, and read while their heirs connect. */
+  void sendTail(ClusterState state, DeadLog log) {
     var owner = new IncarnationId(log.getIncarnation());
-    List<ServerState> heirs = requireNonNull(plans.get(owner)).heirs.servers();
+    var told = new LinkedHashMap<IncarnationId, ServerState>();
+    log.getSplittersList().stream()
+        .map(it -> new IncarnationId(it.getIncarnation()))
+        .forEach(id -> told.put(id, state.servers().get(id)));
+    requireNonNull(plans.get(owner)).heirs.servers().forEach(it -> told.put(it.incarnation(), it));
     var request = PrepareRequest.newBuilder().setOwner(owner.value()).setSealed(log);
     if (term.network().version().allows(ClusterVersion.V7)) {
-      term.environment().start("prepare", () -> heirs.forEach(heir -> send(heir, request)));
+      term.environment().start("prepare", () -> told.values().forEach(it -> send(it, request)));
     }
   }
 

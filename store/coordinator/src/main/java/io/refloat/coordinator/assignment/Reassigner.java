@@ -81,7 +81,7 @@ public final class Reassigner {
         .ownerOf(path)
         .map(owner -> state.manifests().tailOf(owner, sealed))
         .filter(log -> !log.tail().isEmpty() && log.tailBytes() <= LONGEST_TAIL_BYTES)
-        .ifPresent(log -> planner.sendTail(tails.describe(state, log)));
+        .ifPresent(log -> planner.sendTail(state, tails.describe(state, log)));
   }
 
   /** Goes on with work that was posted ahead, once no plan for the server is being worked out. */
