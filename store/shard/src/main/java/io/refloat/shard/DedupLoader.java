@@ -70,7 +70,8 @@ final class DedupLoader implements AutoCloseable {
 
   private void reserve(long growth, long scratch) {
     long needed = Math.min(history.heapBytes() + growth, historyLimit) + scratch + bufferBytes;
-    long more = needed - UNRESERVED_BYTES - reserved.bytes();
+    // Even asking takes the lock of the whole budget, for which every request contends.
+    long more = needed <= UNRESERVED_BYTES ? 0 : needed - UNRESERVED_BYTES - reserved.bytes();
     if (more <= 0) {
       return;
     }
