@@ -48,7 +48,7 @@ public final class HostedShard {
   private final AtomicLong requests = new AtomicLong();
   private final CompletableFuture<CommandOutcome> opened = new CompletableFuture<>();
   private final CompletableFuture<CommandOutcome> closed = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> heldUntil = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> heldUntil = opened.thenApply(_ -> true);
   private volatile @Nullable String overload;
   private volatile boolean fullCompactionWanted;
 
@@ -220,10 +220,7 @@ public final class HostedShard {
     return opened;
   }
 
-  /**
-   * Completes soon after the opening ends, or when that has taken too long for requests to wait
-   * here.
-   */
+  /** Completes when the opening ends, or has taken too long for requests to wait here. */
   CompletableFuture<Boolean> heldUntil() {
     return heldUntil;
   }

@@ -1,6 +1,5 @@
 package io.refloat.server.hosting;
 
-import com.google.common.collect.Multimaps;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.server.lifecycle.Lifetime;
@@ -14,10 +13,8 @@ import io.refloat.shard.ShardContext;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.shard.run.WalBackedFiles;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +45,6 @@ public final class ShardOpener {
   private final ServerCounters counters;
   private final ShardPreparer preparer;
   private final Duration longestHold;
-  private final Duration waitForOtherOpens;
   private final Semaphore briefOpens;
   private final Semaphore shortOpens = new Semaphore(16, true);
   private final Semaphore longOpens = new Semaphore(4, true);
@@ -62,7 +58,6 @@ public final class ShardOpener {
     preparer = new ShardPreparer(context, heir);
     // Held requests use up their clients' credit, which those to other shards need too.
     longestHold = timeouts.late().dividedBy(2);
-    waitForOtherOpens = timeouts.lag();
     briefOpens =
         new Semaphore(
             Math.clamp(memory.passBytes() / HEAP_PER_BRIEF_OPEN, 16, Integer.MAX_VALUE), true);
@@ -91,31 +86,8 @@ public final class ShardOpener {
             .filter(HostedShard::isInheriting)
             .flatMap(shard -> shard.assignment().files().stream())
             .toList());
-    Multimaps.index(shards, ShardOpener::deadLogsOf).asMap().forEach(this::holdRequests);
     shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
     environment.after(longestHold, () -> shards.forEach(it -> it.heldUntil().complete(false)));
-  }
-
-  private static List<Long> deadLogsOf(HostedShard shard) {
-    return shard.assignment().bequests().stream().map(it -> it.log().incarnation()).toList();
-  }
-
-  /**
-   * One log's orphans get their edits together. The first to open wait a moment for the rest, whose
-   * opens would otherwise queue for processors behind hundreds of first reads.
-   */
-  private void holdRequests(List<Long> deadLogs, Collection<HostedShard> shards) {
-    var rest =
-        CompletableFuture.allOf(
-            shards.stream()
-                .filter(_ -> !deadLogs.isEmpty())
-                .map(HostedShard::opened)
-                .toArray(CompletableFuture<?>[]::new));
-    for (HostedShard shard : shards) {
-      Runnable release = () -> shard.heldUntil().complete(true);
-      shard.opened().runAfterBoth(rest, release);
-      shard.opened().thenRun(() -> environment.after(waitForOtherOpens, release));
-    }
   }
 
   /** For which requests wait for a shard here. */

@@ -42,9 +42,6 @@ final class CallRunner<A, R> {
   /** An item may be slow without copying much, as when it passes many dead cells. */
   private static final int ITEMS_BETWEEN_CHECKS = 32;
 
-  /** Items whose shards open within this of each other go on, and are answered, together. */
-  private static final Duration HOLDS_END_TOGETHER = Duration.ofMillis(2);
-
   /** What a call needs to know of its shards, and of the cluster's time. */
   interface Context {
     long tableOf(long shardId);
@@ -208,12 +205,12 @@ final class CallRunner<A, R> {
           return this::queue;
         }
       }
-      call.expect(waiting.size());
+      call.expect(waiting.size() + heldByShard.size());
       if (!waiting.isEmpty()) {
         operations.expectWaits();
       }
       waiting.forEach(indexes -> leaveToWait(context, indexes));
-      awaitShards(List.copyOf(heldByShard.values()));
+      heldByShard.values().forEach(this::tryAgainAfter);
       return group::finish;
     }
 
@@ -275,37 +272,12 @@ final class CallRunner<A, R> {
       }
     }
 
-    private void awaitShards(List<Held> held) {
-      if (held.isEmpty()) {
-        return;
-      }
-      call.expect(1);
-      var ends = held.stream().map(Held::until).toArray(CompletableFuture<?>[]::new);
-      CompletableFuture<Boolean> due = CompletableFuture.allOf(ends).thenApply(_ -> true);
-      CompletableFuture.anyOf(ends)
-          .thenRun(() -> environment.after(HOLDS_END_TOGETHER, () -> due.complete(true)));
-      due.thenRun(
-              () -> {
-                var indexes = new ArrayList<Integer>();
-                var rest = new ArrayList<Held>();
-                for (Held one : held) {
-                  if (one.until().isDone()) {
-                    indexes.addAll(one.indexes());
-                  } else {
-                    rest.add(one);
-                  }
-                }
-                awaitShards(rest);
-                Collections.sort(indexes); // a reply with every item has no indexes
-                tryAgain(indexes);
-              })
-          .exceptionally(CallRunner::uncaught);
-    }
-
     /** At a processor, since the thread that has opened a shard has others to open. */
-    private void tryAgain(List<Integer> indexes) {
-      context
-          .afterHold()
+    private void tryAgainAfter(Held held) {
+      List<Integer> indexes = held.indexes();
+      held.until()
+          .handle((_, _) -> context)
+          .thenCompose(Context::afterHold)
           .thenAccept(later -> new FromMemory(later, indexes.size(), indexes::get).queue())
           .exceptionally(CallRunner::uncaught);
     }
