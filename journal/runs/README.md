@@ -12,6 +12,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [`twentieth` with quick verdicts: half the blackout, all of it from detection](twentieth-with-quick-verdicts.md)
 - [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
 - [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
+- [Separate machines at version 8](separate-machines-at-version-8.md)
 
 ## Requests
 
@@ -61,3 +62,4 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Where the work on losses left us](after-the-losses.md)
 - [Where quick verdicts, columns, snapshots and backups left us](after-quick-verdicts.md)
 - [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md)
+- [The closing runs at version 8](closing-runs-at-version-8.md)
