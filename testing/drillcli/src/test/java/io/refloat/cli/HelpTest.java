@@ -30,6 +30,15 @@ class HelpTest {
     assertThat(parser().parseArgs(argumentsOf(example)).errors()).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("commands")
+  void everyExampleCanBePastedAsItIsPrinted(String command) {
+    String help = Invocation.inProcess(argumentsOf(command + " --help")).out();
+    String examples = help.substring(help.indexOf("Example:\n")).replace("\\\n", "");
+
+    assertThat(examples.lines().skip(1)).allMatch(line -> line.contains("refloat "));
+  }
+
   static Stream<String> commands() {
     return tree(parser()).map(command -> command.getCommandSpec().qualifiedName());
   }
@@ -50,7 +59,7 @@ class HelpTest {
 
   /** The words after "refloat", up to any redirection or comment. */
   private static String[] argumentsOf(String shellLine) {
-    return WORD.matcher(shellLine)
+    return WORD.matcher(shellLine.replace("\\%n", ""))
         .results()
         .map(MatchResult::group)
         .dropWhile(word -> !word.equals("refloat"))

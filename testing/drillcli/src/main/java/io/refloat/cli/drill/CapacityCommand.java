@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     footer = {
       "refloat drill capacity --json",
       "refloat drill capacity --cluster c1:7300,c2:7300 --shape full --servers 120"
-          + " --members a:7500,b:7500 --member 0 --seed 1"
+          + " \\%n    --members a:7500,b:7500 --member 0 --seed 1"
     })
 final class CapacityCommand extends MeasuringSubcommand {
   @Mixin private final ClientsOption clients = new ClientsOption();

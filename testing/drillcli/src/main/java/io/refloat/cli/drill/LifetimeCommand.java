@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
       "refloat drill lifetime --json",
       "refloat drill lifetime --shape tiny --minutes 0 --losses 1 --data-mb 20",
       "refloat drill lifetime --minutes 60 --cluster c1:7300,c2:7300 --servers 30"
-          + " --catalog a:7100,b:7100,c:7100 --lose-rack r1,r2,r3,r4,r5"
+          + " \\%n    --catalog a:7100,b:7100,c:7100 --lose-rack r1,r2,r3,r4,r5"
     })
 final class LifetimeCommand extends MeasuringSubcommand {
   private static final List<String> SHOWN =

@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
       "refloat drill rack-loss --lose server --fault kill",
       "refloat drill rack-loss --load-percent 70 --repair --observe 30s",
       "refloat drill rack-loss --fault outside --cluster c1:7300,c2:7300 --shape full --servers 120"
-          + " --lose-rack r15 --members a:7500,b:7500 --member 0 --seed 1"
+          + " \\%n    --lose-rack r15 --members a:7500,b:7500 --member 0 --seed 1"
     })
 final class RackLossCommand extends MeasuringSubcommand {
   @Mixin private final ClientsOption clients = new ClientsOption();

@@ -42,9 +42,9 @@ import picocli.CommandLine.Spec;
     },
     footer = {
       "refloat machine up --dir /data/refloat --host a --rack r1 --catalog-member --coordinator"
-          + " --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls",
+          + " \\%n    --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls",
       "refloat machine up --dir /data/refloat --host d --rack r4 --servers 4 --file-nodes 4"
-          + " --catalog a:7100,b:7100,c:7100 --coordinators a:7300,b:7300 --insecure",
+          + " \\%n    --catalog a:7100,b:7100,c:7100 --coordinators a:7300,b:7300 --insecure",
       "refloat machine up --dir /data/refloat"
     })
 final class MachineUpCommand extends MachineSubcommand {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     },
     footer =
         "refloat run catalog --name c1 --rack r1 --listen a:7100 --data-dir /data/catalog"
-            + " --catalog a:7100,b:7100,c:7100")
+            + " \\%n    --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls")
 final class CatalogCommand extends NodeCommand {
   @Mixin private CatalogOption catalog;
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     description = "Run a coordinator. One is active at a time, and the others stand by.",
     footer =
         "refloat run coordinator --name c1 --rack r1 --listen a:7300"
-            + " --catalog a:7100,b:7100,c:7100")
+            + " \\%n    --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls")
 final class CoordinatorCommand extends NodeCommand {
   @Mixin private StorageOption shared;
   @Mixin private ClusterIdOption clusterId;

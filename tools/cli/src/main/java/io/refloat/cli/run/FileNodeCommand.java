@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
     name = "file-node",
     description = "Run a node of the file service, which holds copies of files and logs on a disk.",
     footer =
-        "refloat run file-node --name f1 --rack r1 --listen a:7200 --data-dir /data/files"
-            + " --catalog a:7100,b:7100,c:7100")
+        "refloat run file-node --name f1 --rack r1 --listen a:7201 --data-dir /data/files"
+            + " \\%n    --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls")
 final class FileNodeCommand extends NodeCommand {
   @Mixin private CatalogOption catalog;
 

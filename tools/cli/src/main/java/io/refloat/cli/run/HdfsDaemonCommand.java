@@ -41,7 +41,7 @@ abstract class HdfsDaemonCommand extends NodeCommand {
       description = "Run the NameNode of a local cluster on HDFS.",
       footer =
           "refloat run name-node --name n1 --rack r0 --listen 127.0.0.1:8020 --data-dir n1"
-              + " --storage hdfs://127.0.0.1:8020")
+              + " \\%n    --storage hdfs://127.0.0.1:8020")
   static final class NameNodeCommand extends HdfsDaemonCommand {
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {
@@ -56,7 +56,7 @@ abstract class HdfsDaemonCommand extends NodeCommand {
       description = "Run a DataNode of a local cluster on HDFS.",
       footer =
           "refloat run data-node --name d1 --rack r1 --listen 127.0.0.1:9866 --data-dir d1"
-              + " --storage hdfs://127.0.0.1:8020")
+              + " \\%n    --storage hdfs://127.0.0.1:8020")
   static final class DataNodeCommand extends HdfsDaemonCommand {
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {

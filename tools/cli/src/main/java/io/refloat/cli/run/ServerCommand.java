@@ -23,8 +23,9 @@ import picocli.CommandLine.Option;
     description =
         "Run a storage server, which hosts shards. It sizes its memory by the JVM's heap.",
     footer =
-        "refloat run server --name s1 --rack r1 --listen 10.0.1.1:7400"
-            + " --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300")
+        "refloat run server --name s1 --rack r1 --listen 10.0.1.1:7401"
+            + " \\%n    --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300"
+            + " --tls-dir /etc/refloat/tls")
 final class ServerCommand extends NodeCommand {
   @Mixin private StorageOption shared;
   @Mixin private ClusterIdOption clusterId;
