@@ -54,6 +54,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Two long waits, traced](two-long-waits.md)
 - [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
 - [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
+- [A new user follows the manual at version 8](new-user-at-version-8.md)
 
 ## Where each stage of the work ended
 
