@@ -15,7 +15,7 @@ Beside the decisions below there are [the bugs](bugs/README.md), [the runs and r
 | 4 | [Find a lost rack by its processes' joint silence](decisions/detecting-a-lost-rack.md) | Detection fell from 1.98 s to 0.20, and a small cluster's blackout from 2.75 s to 0.61. A rack that merely stalls for 0.2 s is evicted too |
 | 5 | [Wait for all three copies, and leave a slow one quickly](decisions/storage-leaving-a-slow-copy.md) | One surviving copy is enough to fence a log, and a paused rack stalled other writers for only 109 ms |
 | 6 | [Log a rack's reassignment first, and apply it afterwards](decisions/reassigning-a-rack.md) | The commands for 16,000 shards were out after 157 to 206 ms, against 345 to 378. The aim of 50 ms was missed |
-| 7 | [Confirm every read with storage, and trust no lease](decisions/confirming-reads.md) | A suspended server can no longer answer with an old value. That [halved the speed of reads](runs/cost-of-the-fixes.md), and [a new request path](decisions/server-request-path.md) and [its second pass](decisions/reads-second-pass.md) then raised gets from 23,000 a second to 95,000 |
+| 7 | [Confirm every read with storage, and trust no lease](decisions/confirming-reads.md) | A suspended server can no longer answer with an old value. That [halved the speed of reads](runs/cost-of-the-fixes.md), and [a new request path](decisions/server-request-path.md) and its [second](decisions/reads-second-pass.md) and [third](decisions/reads-third-pass.md) passes then raised gets from 23,000 a second to 142,000 |
 | 8 | [Log expiry as a delete is logged](decisions/horizons.md) | Under faulty clocks an expired cell came back in 59 simulations of 100, and now in none of 400. The first read that meets such a cell waits for a sync |
 | 9 | [Give every request its deadline, and refuse none for being slow](decisions/server-scheduler.md) | After a spell of slow storage puts still waited 67 s, and now wait 0.6 s. It cost a tenth of the rate of batches |
 | 10 | [Store series by columns](decisions/column-blocks.md) | A point fell from 18.5 bytes to 1.8. Compactions take half as long again |
