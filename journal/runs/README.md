@@ -21,6 +21,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Everyday requests: gets twice as fast, and batches 11% slower](requests-at-version-6.md)
 - [Everyday requests at version 7: gets double again, and are still behind HBase](requests-at-version-7.md)
 - [Everyday requests at version 8: gets pass HBase, and nothing reaches twice its rate](requests-at-version-8.md)
+- [The write path's drills at version 8](writes-at-version-8.md)
 - [What a dashboard's reads cost](dashboards.md)
 
 ## Independent checks of the promises
