@@ -32,7 +32,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](decisions/starved-restart.md). The old check fails: 124 changes are sent, not 800. The slow start was a part of [T1](bugs/chaos-on-two-cores-has-no-slack.md), and has since been removed |
 | `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |
 | `UpkeepTest`, old edits | Flushed in 12 s | In 12 s, and they must be spread | The old check. It passes, and is put back |
-| `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s |
+| `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s | |
 | `FloodTest`'s widest rows | 60 MB | Both 60 MB, and 30 MB with twice the scans | The old check. It passes, on half of the heap that it had, and is put back as a test of its own |
 | The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, the chart of shards offline, or two kinds of id | The old check was wrong for what is remembered: it fails with no leak on recoveries, the chart and shards' ids, which reach their limits only after more than 16 days. It was right for immutable lists, which pass with a wide margin, and are put back. **Weaker:** a slow leak of ids alone would be missed. Servers' ids would pass, but rise with the recoveries, from 75 to 80 where 87 are allowed |
 | The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | [The old check was wrong](bugs/months-test-failed-by-chance.md): it failed with no leak. It passes with today's schedule, but that is chance, so it is not put back. The new one is stricter for objects that leak apart from files, and **weaker for files:** it notices six more, where the old one noticed four |
@@ -270,8 +270,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | As strict. The same assertions, on every page that got a metric or an alert from it |
 | `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | The old limit was wrong: it forbade the wait without which a put is lost. The new one still fails if the wait of 2 s is repeated, and the case that lost the put is added |
 | `WokenHostTest`, `StoreOnOldDisksTest`, `StoredFormatsTest`, `EditFuzz`, and the planted `raised-limits-bring-back` | | More cases and samples, and version 8 | As strict. No assertion went |
-| The planted `pieces-skip-a-family` | Patched the shard's reader alone. Servers now refuse such a read, so the bug did no harm and was [not caught](decisions/planted-bugs.md#at-version-8) | Also takes that refusal away. The same command | Not yet judged |
-| The simulation, and the model of chaos | | A seed with no lease begins with a suspended server. Each heavy worker reads one wide row across a drop. Nothing was removed, but those seeds' schedules differ | Not yet judged |
+| The planted `pieces-skip-a-family` | Patched the shard's reader alone. Servers now refuse such a read, so the bug did no harm and was [not caught](decisions/planted-bugs.md#at-version-8) | Also takes that refusal away. The same command | Stricter. It is the same wrong answer, which now takes two mistakes |
+| The simulation, and the model of chaos | | A seed with no lease begins with a suspended server. Each heavy worker reads one wide row across a drop. Nothing was removed, but those seeds' schedules differ | Stricter, with the same limits. The random faults begin a few seconds later in those seeds |
 
 ## Those that were still called weaker
 

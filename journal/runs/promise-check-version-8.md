@@ -5,7 +5,9 @@ and a record of what clients sent and got back, held against each promise by a j
 
 ## What failed
 
-- **Three of the first ten runs broke the 60 s,** on cores that nothing else used. The worst was 107 s, after a power cut on two cores. [The causes](#the-outages) are below, and all come under [T1](../bugs/chaos-on-two-cores-has-no-slack.md).
+- **`clocks` broke the 60 s on the frozen build,** `1f0dc719`. A client whose clock was slow waited out its timeout for puts that the cure of C4 refuses.
+- **`starved` broke it twice,** with outages of 107 s and, after a fix, 102 s. It held with 51 s at `0c425d1a`, so [T1](../bugs/chaos-on-two-cores-has-no-slack.md) has become worse, though that run had another seed.
+- **`racks` and `big` each broke it once,** on four cores, by one or two long reads. [The causes](#the-outages) are below.
 - **Each of the four new cures had a neighbouring case** that lost a cell or gave a wrong answer. All [are cured](#the-cures-and-what-is-left).
 - **One part of K34 is reported, and not mended:** a move that old disks have undone.
 
@@ -14,7 +16,7 @@ No recorded run lost a write or gave a wrong answer.
 ## Every run
 
 An outage, or one request, may last 65 s, with detection. Each run had four cores to itself, for 19 nodes and the load, and `starved` puts the nodes on two of them. The rest of the machine was busy, and the disk was shared.
-Expiry was late only within the time for which the whole cluster had been off. No run was repeated to make it pass.
+Expiry was late only within the time for which the whole cluster had been off. Only `starved` was run twice with one seed, before and after a fix.
 
 | build | scenario | seed | acknowledged writes | faults | longest outage | verdict |
 |---|---|---|---|---|---|---|
@@ -29,13 +31,25 @@ Expiry was late only within the time for which the whole cluster had been off. N
 | `f741b456` | `starved` | 807313371 | 61,212 | 8 | 107.3 s | **Broke** the 60 s |
 | `f741b456` | `big` | 739697723 | 46,804 | 20 | 44.2 s | **Broke** the 60 s |
 | `5125de3a` | `storms` | 236250143 | 107,384 | 151 | 18.6 s | held |
+| `5125de3a` | `gateway` | 159660300 | 103,958 | 19 | 42.4 s | held |
+| `5125de3a` | `power` | 778262812 | 101,477 | 5 | 50.2 s | held |
+| `ef86033f` | `starved` | 807313371 | 52,680 | 8 | 101.8 s | **Broke** the 60 s |
+| `ef86033f` | `pairs` | 85511006 | 129,300 | 31 | 8.1 s | held |
+| `1f0dc719` | `clocks` | 245344853 | 113,688 | 20 | 32.0 s | **Broke** the 60 s |
+| `1f0dc719` | `one-host` | 125950176 | 139,084 | 12 | 29.0 s | held |
+| `1f0dc719` | `racks` | 58624727 | 116,836 | 24 | 32.9 s | held |
+| `1f0dc719` | `power` | 432374658 | 101,789 | 5 | 37.5 s | held |
 
 The first three seeds are those that broke at version 7. Before the first run, a mistake in our own script ended ten attempts before any had started a node.
 
 ### The outages
 
+- **`clocks` 245344853.** One client's clock was 143 s slow for 76 s. Its own timestamps are then [refused in a family with a limit on age](../bugs/timestamps-without-right-clocks.md#a-young-cell-was-acknowledged-and-expired-early-c4).
+  A request that was held up looks the same, so the client retries until its timeout of 70 s, and only then gives the reason. 82 changes waited so long, some of them behind such a put to their row. No shard was away for over 32 s.
+  To take those puts would expire cells early or late, and to fail them sooner would still refuse a valid request. Nothing was changed, and the judge was given no excuse.
 - **`starved` 807313371.** A coordinator was active 33 to 37 s after each of three power cuts, and was then replaced in the middle of the recovery. Twice it resigned, because it could not hear servers that were starved by their opens.
-  Once a standby took over 1.1 s into its term, by a timer that had run since the term before. Both causes have since been fixed. The last scan timed out, so a loss in the last power cut would not have been seen.
+  Once a standby took over 1.1 s into its term, by a timer that had run since the term before. The last scan timed out, so a loss in the last power cut would not have been seen.
+  The timer was fixed and the limit for resigning stretched, and we ran the seed again. It still broke, and one coordinator still resigned. Opening some 80 small shards took about 50 s while the clients' backlog waited, and 15 s after the last cut, which has no load.
 - **`racks` 503493990.** No shard was away for over 42.5 s. But a scan visits its shards in turn, and one took 88 s while eleven servers were killed. Fences mostly took under 0.5 s, and opening 100 to 144 small shards then took 13 to 16 s.
   We guessed that the opens were waiting behind requests. A developer's profile of that seed showed that requests took only 14% of the servers' processor time, and compiling 20%. Nothing was changed for it.
 - **`big` 739697723.** A get and a scan of one wide row were sent during a cold start of 44 s. Its pieces had not all come when two more servers were killed. The get timed out after 70 s, and the scan took 86 s.
@@ -72,7 +86,13 @@ Each case below was shown by a test in virtual time, unless it says otherwise.
 The record has none of the newer kinds of request, so we also drove the Java client against an exact model, one step at a time. Its rows were time series with awkward values, such as `-0`, `007` and `0.10`, under binary keys.
 The steps were batches, deletes, bulk loads, range deletes, snapshots, backups, restores, undrops, splits, merges and moves. After each came gets, `getAll` or scans, with filters, limits and reverse order. Meanwhile servers, coordinators and file nodes were killed or paused.
 
-At `52f61da4`, 108 steps under seven faults read 233,020 cells, and all were right.
+| build | cluster | steps | faults | cells read | wrong |
+|---|---|---|---|---|---|
+| `52f61da4` | three racks of processes, on one core | 108 | 7 | 233,020 | none |
+| `1f0dc719` | two racks of processes, on one core | 172 | 12 | 458,931 | none |
+| `1f0dc719` | three machines in virtual time, also with power cuts, 39 seeds | 3,900 | 250 | 8,726,824 | none |
+
+A first run ended after 61 right steps, because our program asked to merge the last shard with its next.
 
 ## What is promised, and what no check exercises
 
@@ -96,3 +116,5 @@ It cannot show the brief's size, TLS, HDFS, overload, or anything that takes ove
 
 - `MonthsSimulationTest` leaves out one key for each cached block. We planted a leak of every twentieth key, and it failed, with 87 rising to 170. It passes without that.
 - `SchedulingTest`'s large read and `OneRackTest`'s limit of 50 ms were replaced at version 8. Both old checks were wrong.
+- The planted `pieces-skip-a-family` had become harmless, and was planted afresh. The simulation gained two staged faults. Neither removes a check.
+- `./dev test fast` no longer runs whole clusters. CI does not use that suite, and runs every test that it did.
