@@ -22,7 +22,7 @@ No write was lost, and no answer was wrong. One error message misleads, and is n
 
 ## Not mended
 
-With a wrong `ID@`, `refloat status` says that "no coordinator answers", and suggests that TLS is at fault. The coordinators do answer, and `get` prints their reason, with both ids.
+With a wrong `ID@`, `refloat status` says that "no coordinator answers", and suggests that TLS is at fault. The coordinators do answer, and `get` prints their reason, with both ids. `status` has since been given that message too.
 `StatusCommand.ofRemote` gives only its own guess. The product was frozen, so [the table of such errors](../../docs/operating/deploying.md#errors-about-the-wrong-cluster) got a row instead.
 
 Nodes that run from the source tree show their commit as `unknown`, though `./refloat --version` knows it. Those of a release show it. The manual now says so.

@@ -21,7 +21,10 @@ import java.util.Optional;
  * @param answers from those that answered
  * @param status from the active one, if there is one
  */
-public record CoordinatorView(Map<Address, LocateReply> answers, Optional<ClusterStatus> status) {
+public record CoordinatorView(
+    Map<Address, LocateReply> answers,
+    Optional<ClusterStatus> status,
+    Optional<String> wrongCluster) {
   public static CoordinatorView ask(Network network, List<Address> coordinators, Duration timeout) {
     var locate = LocateRequest.getDefaultInstance();
     var report = GetStatusRequest.getDefaultInstance();
@@ -32,7 +35,8 @@ public record CoordinatorView(Map<Address, LocateReply> answers, Optional<Cluste
     return new CoordinatorView(
         locating.answers(),
         reporting.answers().values().stream()
-            .max(Comparator.comparingLong(ClusterStatus::getGeneration)));
+            .max(Comparator.comparingLong(ClusterStatus::getGeneration)),
+        locating.wrongCluster());
   }
 
   /** The active coordinator. Of two that claim to be, the later has deposed the earlier. */

@@ -190,7 +190,8 @@ public final class StatusCommand extends Subcommand {
   private StatusReport ofRemote(List<Address> coordinators, Network network) {
     var view = CoordinatorView.ask(network, coordinators, TIMEOUT);
     if (view.answers().isEmpty()) {
-      throw new CommandFailure("no coordinator answers at " + coordinators + tlsHint());
+      throw new CommandFailure(
+          view.wrongCluster().orElse("no coordinator answers at " + coordinators + tlsHint()));
     }
     Optional<CatalogView> catalog = CatalogView.find(network, members, TIMEOUT);
     var nodes = new ArrayList<NodeStatus>();

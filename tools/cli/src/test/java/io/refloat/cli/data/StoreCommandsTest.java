@@ -327,6 +327,8 @@ class StoreCommandsTest {
 
     assertThat(Invocation.inProcess("table", "list", "--timeout=2s", "--cluster=5@" + plain).err())
         .contains("belongs to cluster " + id);
+    assertThat(Invocation.inProcess("status", "--cluster=5@" + plain).err())
+        .contains("belongs to cluster " + id);
     assertThat(Invocation.inProcess("table", "list", "--cluster=@" + plain).err())
         .contains("is not a cluster's id");
     var brief = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2));
