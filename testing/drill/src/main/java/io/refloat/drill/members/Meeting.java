@@ -11,12 +11,15 @@ import io.refloat.drill.members.Wire.Page;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A team of several, over a network. */
@@ -26,6 +29,9 @@ final class Meeting implements Team, AutoCloseable {
 
   /** Only a backstop: a member that fails says so, and one that dies goes silent. */
   private static final Duration FOR_A_STEP = Duration.ofMinutes(30);
+
+  /** A map of 240,000 shards in one letter never reached twenty busy members before its timeout. */
+  private static final int PIECE_BYTES = 512 << 10;
 
   private final Environment environment;
   private final Roster roster;
@@ -72,7 +78,7 @@ final class Meeting implements Team, AutoCloseable {
   <T> T run(Script<T> script) throws Exception {
     begin();
     try {
-      exchange("the start", List.of(), TO_ARRIVE);
+      exchange("the start", new byte[0], false, TO_ARRIVE);
       agree("who they are", roster.addresses().toString());
       clock.start(this::giveUp);
       return script.run(this);
@@ -138,22 +144,36 @@ final class Meeting implements Team, AutoCloseable {
 
   @Override
   public <T> List<T> gather(String topic, Class<T> type, List<T> own) throws InterruptedException {
+    byte[] bytes = Wire.write(own);
+    List<ByteArrayOutputStream> lists =
+        Stream.generate(ByteArrayOutputStream::new).limit(size()).toList();
+    int sent = 0;
+    for (boolean more = true; more; ) {
+      int end = Math.min(sent + PIECE_BYTES, bytes.length);
+      byte[] piece = Arrays.copyOfRange(bytes, sent, end);
+      List<Letter> letters = exchange(topic, piece, end < bytes.length, FOR_A_STEP);
+      letters.forEach(letter -> lists.get(letter.member()).writeBytes(letter.piece()));
+      more = letters.stream().anyMatch(Letter::more);
+      sent = end;
+    }
     var all = new ArrayList<T>();
-    for (Letter letter : exchange(topic, own, FOR_A_STEP)) {
+    lists.forEach(list -> all.addAll(Wire.readList(list.toByteArray(), type)));
+    return all;
+  }
+
+  private List<Letter> exchange(String topic, byte[] piece, boolean more, Duration patience)
+      throws InterruptedException {
+    requireNotGivenUp();
+    List<Letter> letters =
+        post.exchange(new Letter(member(), ++step, topic, piece, more), patience);
+    for (Letter letter : letters) {
       if (!letter.topic().equals(topic)) {
         throw new IllegalStateException(
             "%s is at '%s', and not at '%s'"
                 .formatted(roster.nameOf(letter.member()), letter.topic(), topic));
       }
-      all.addAll(letter.read(type));
     }
-    return all;
-  }
-
-  private List<Letter> exchange(String topic, List<?> own, Duration patience)
-      throws InterruptedException {
-    requireNotGivenUp();
-    return post.exchange(Letter.of(member(), ++step, topic, own), patience);
+    return letters;
   }
 
   /** In case the interrupt came too early, or was swallowed. */

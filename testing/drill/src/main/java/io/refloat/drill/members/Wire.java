@@ -32,20 +32,8 @@ final class Wire {
   static final MethodDescriptor<Page, BytesValue> HISTORY =
       method("History", Page.class, ProtoUtils.marshaller(BytesValue.getDefaultInstance()));
 
-  /** What a member brought to the team's meeting number {@code step}. */
-  record Letter(int member, int step, String topic, byte[] values) {
-    static Letter of(int member, int step, String topic, List<?> values) {
-      return new Letter(member, step, topic, write(values));
-    }
-
-    <T> List<T> read(Class<T> type) {
-      try {
-        return JSON.readerForListOf(type).readValue(values);
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot read a member's " + topic, e);
-      }
-    }
-  }
+  /** What a member brought to the team's meeting number {@code step}: a piece of a list. */
+  record Letter(int member, int step, String topic, byte[] piece, boolean more) {}
 
   record Page(int partition, int number) {}
 
@@ -77,7 +65,15 @@ final class Wire {
     };
   }
 
-  private static byte[] write(Object value) {
+  static <T> List<T> readList(byte[] bytes, Class<T> type) {
+    try {
+      return JSON.readerForListOf(type).readValue(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read a member's list of " + type.getSimpleName(), e);
+    }
+  }
+
+  static byte[] write(Object value) {
     try {
       return JSON.writeValueAsBytes(value);
     } catch (IOException e) {
