@@ -377,6 +377,11 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/main/java/**/*.java</include>
+              <include>src/test/java/**/*.java</include>
+              <include>testing/hbase-comparison/src/**/*.java</include>
+            </includes>
             <googleJavaFormat>
               <version>1.35.0</version>
             </googleJavaFormat>
