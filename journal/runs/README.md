@@ -8,6 +8,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Thirty servers, then 120, then 600](scale-steps.md)
 - [Five racks lost from a cluster with data at rest](age-lifetime.md)
 - [The failover table after the last round's fixes](failover-table-last-round.md)
+- [The failover table and false alarms at version 8](failover-at-version-8.md)
 - [`twentieth` after the losses: no violation, and slower in two runs of three](twentieth-after-the-losses.md)
 - [`twentieth` with quick verdicts: half the blackout, all of it from detection](twentieth-with-quick-verdicts.md)
 - [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
