@@ -269,6 +269,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SchedulingTest.aLargeReadDoesNotWaitOut…` | One seed; slow confirmations, which no longer make a backlog | Three seeds; slow fetches. The same backlog and limit | As strict, and it now stages its case: the old test counted replies of one instant. [Why](bugs/large-reads-hold-up-other-tables.md#a-test-that-passed-by-its-seed) |
 | `SecureClusterTest`, on documented metrics and alerts | Read `docs/operating/operations.md` | Reads the pages into which that was divided | As strict. The same assertions, on every page that got a metric or an alert from it |
 | `OneRackTest`, on machines that stay silent | For 25 minutes, later writes had to take under 50 ms | Under 150 ms, since they must [still be asked](bugs/woken-machine-stamps-in-the-past.md#a-host-that-holds-all-who-are-asked) | The old limit was wrong: it forbade the wait without which a put is lost. The new one still fails if the wait of 2 s is repeated, and the case that lost the put is added |
+| `./dev test fast` | Had most tests of the drills' module | Has none of those, nor the coordinator's and shard's long models, to stay under two minutes | CI does not use it, and runs all of them as before |
 | `WokenHostTest`, `StoreOnOldDisksTest`, `StoredFormatsTest`, `EditFuzz`, and the planted `raised-limits-bring-back` | | More cases and samples, and version 8 | As strict. No assertion went |
 | The planted `pieces-skip-a-family` | Patched the shard's reader alone. Servers now refuse such a read, so the bug did no harm and was [not caught](decisions/planted-bugs.md#at-version-8) | Also takes that refusal away. The same command | Stricter. It is the same wrong answer, which now takes two mistakes |
 | The simulation, and the model of chaos | | A seed with no lease begins with a suspended server. Each heavy worker reads one wide row across a drop. Nothing was removed, but those seeds' schedules differ | Stricter, with the same limits. The random faults begin a few seconds later in those seeds |

@@ -248,4 +248,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | none; one of the small points beside R3 | [A client's id came from an ordinary random source](clients-ids-could-repeat.md) | fixed |
 | none; one of the small points beside X3 | [Stored control characters reached the terminal](control-characters-reached-the-terminal.md) | fixed |
 |  | [Lowering a limit deleted cells with no question](lowered-limit-asked-nothing.md) | fixed |
+| none | [An operator's compaction waited for a minute after each recovery](operators-compaction-waited-after-a-recovery.md) | fixed |
 | none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |

@@ -62,6 +62,9 @@ The second change rests on a guess, that SHA-256 is slow under a local cluster's
 **Both targets are missed here.** The speed is a fifth of the disk's. The p99 of 200 requests a second went from about 70 ms to 930, and to 330 at `--rate` 16 MiB, with the cores saturated. It has not been measured on a machine with cores to spare.
 A snapshot of 16,000 shards, of which about 500 had a file, took 2.5 s. That cluster had no room for the clone.
 
+At `f741b456`, ten nodes on three cores backed up 422 MiB in 1.28, 1.12 and 1.21 s with the pace lifted, where `cp` and `sync` took 0.42 to 0.49 s. That is 35 to 44% of the disk's speed. With a simulation on the same cores it took 2.1 to 2.3 s. One restore took 2.7 s.
+Servers and file nodes used 3.0 to 3.4 s of processor time for each backup, about half each, so the three cores were the limit. We changed nothing, and did not time requests again.
+
 ## What the simulation and the fuzzer found
 
 The first seed with backups among its operations left a restore at 37% for over a minute after all faults had ended. A batch was one call with a timeout of five minutes, so a lost call or reply cost that long.

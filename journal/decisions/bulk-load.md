@@ -42,6 +42,9 @@ Copying and syncing 400 MB took 0.6 to 1.1 s there, so three copies of the first
 For the points, the client spent 7 s parsing, about 6 s sorting, 4 s merging and 8 s in the JIT. Servers spent as long again, under the C1 compiler of a local cluster.
 Next would be parsing on several threads, which an idle machine would gain from, and sending while the input is still read.
 
+At `f741b456`, 2 million rows took 15.5 and 14.6 s on three cores, against 38.2 s for `import`, and scanned back the same. The client used 16 s of processor time, servers 12 and file nodes 7.
+Ten times would allow 11 s for all of them. No method had over 6% of the client's samples, so no local tuning comes near that, and we made none.
+
 Many small files are slow: 1,000 took 21 s, and attaching them 0.9 s. Each costs two calls to the coordinator, one to witnesses and a commit, eight at a time.
 Attaching 24 shards took 0.09 s. All shards between the first row and the last pause, with files or without, and a load of 500 rows over 16,000 shards took 47 s in all. Passing over those without files is still to do.
 

@@ -63,6 +63,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [The closing runs](closing-runs.md)
+- [Upgrades and seeds at version 8](upgrades-and-seeds-at-version-8.md)
 - [Where the work on losses left us](after-the-losses.md)
 - [Where quick verdicts, columns, snapshots and backups left us](after-quick-verdicts.md)
 - [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md)
