@@ -105,6 +105,8 @@ public final class Receipts {
     }
     if (operation.getState() == Operation.State.COMPLETED) {
       keep(operation.getId(), operation.getSubmittedMicros(), true);
+      // It may have accepted a loss, so requests wait for the next verdict and do not fail at once.
+      cutShort.values().forEach(log -> log.isLost = false);
     }
     return true;
   }
