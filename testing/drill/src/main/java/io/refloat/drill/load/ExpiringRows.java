@@ -121,7 +121,11 @@ final class ExpiringRows {
       while (!looks.isEmpty() && looks.element().due() <= due) {
         look(looks.remove(), due);
       }
-      crew.sleep(Duration.ofNanos(Math.max(due + gap - ledger.now(), 0)));
+      long ahead = due + gap - ledger.now();
+      // Even a sleep of zero gives up the processor, so a busy machine would never catch up.
+      if (ahead > 0) {
+        crew.sleep(Duration.ofNanos(ahead));
+      }
     }
   }
 
