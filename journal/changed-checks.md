@@ -284,6 +284,7 @@ These verdicts are from version 8. Where a row does not say that we ran somethin
 | `NewOwnerTest`, an unanswered backlog | It now demands that nothing more is sent until a call times out. After 18 s of timeouts 7,888 different changes have been tried, so that is no bound to demand |
 | `ReadBacklogTest`, 800 cold gets | Tightened from 5.1 to 3.9 s, so no wave of reads is to spare. We ran the old 2.3 s, and it fails at 3.6 s. It was met only by refusing gets that had time left |
 | The planted `time-by-wall-clock` | Its lost half is back as `hide-by-wall-clock`, which the wide simulation catches at its second seed. No planted bug skips the witnesses; `ClocksOfRequestsTest` and `OneRackTest` cover those |
+| the coordinator's `SimulatedCluster.settle` | It waited until no operation ran, and then took the image in which nothing may be half done | It also asks that none runs just after the image, and otherwise waits on | A drain's own move began in between, and passed for a leftover. The assertions are the same. Not yet read independently |
 | **Restored earlier, as a later row says** | |
 | `HdfsDefaultsTest` (E15), `drill rack-loss` before its fault, `RepairScenario`, `ByteRegexTest`, and both cases of `aHarmlessShardWhoseHeirsCrash…` | Nothing is left to do. Seven of eight is the known bug K27 |
 | **Not weaker after all** | |

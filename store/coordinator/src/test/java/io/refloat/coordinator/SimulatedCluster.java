@@ -34,7 +34,9 @@ import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -250,16 +252,26 @@ final class SimulatedCluster {
         });
   }
 
+  private boolean isAtRest() {
+    ClusterStatus status = status();
+    return status.getOfflineShards() == 0
+        && status.getRunningOperations() + status.getQueuedOperations() == 0
+        && world.shardsServed() == status.getShards();
+  }
+
   private void settle() throws InterruptedException {
+    var latest = new AtomicReference<ClusterImage>();
+    // The cluster may begin a move of its own just before the image is taken.
     await(
         "everything serves",
         () -> {
-          ClusterStatus status = status();
-          return status.getOfflineShards() == 0
-              && status.getRunningOperations() + status.getQueuedOperations() == 0
-              && world.shardsServed() == status.getShards();
+          if (!isAtRest()) {
+            return false;
+          }
+          latest.set(image());
+          return isAtRest();
         });
-    ClusterImage image = image();
+    ClusterImage image = Objects.requireNonNull(latest.get());
     world.check();
     assertThat(Invariants.violations(image)).isEmpty();
     assertThat(Invariants.leftovers(image)).isEmpty();
