@@ -173,7 +173,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K6 | [A suspended server returned overwritten values](suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K13 | [On full disks, a recovery that had to write files waited for room](recovery-waits-on-full-disks.md) | fixed |
-| K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | fixed |
+| K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | K21 | [When most heirs crept, they kept their shards without a limit](creeping-heirs-kept-their-shards.md) | fixed |
 | K24 | [A coordinator that alone was slow was not replaced](slow-coordinator-was-not-replaced.md) | fixed |
 | K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed |

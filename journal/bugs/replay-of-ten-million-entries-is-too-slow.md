@@ -1,6 +1,6 @@
 # The replay of ten million entries can take over 30 s
 
-Id: K19. Status: fixed. Our own target of 15 s has not been shown.
+Id: K19. Status: open. The log is bounded, but a replay with no snapshot still misses the limit on a busy machine.
 
 Found by: the developers, with `drill coordinator-restart`.
 
@@ -46,10 +46,22 @@ We kept the drill's log of 10,041,486 entries in a file, and replayed it in a ba
 | decoding, and the engine's own records, on a second thread | 24.0 s | 16.2 s | 7.1 s |
 | and touching the shards of 128 changes before applying them | 20.0 s | 13.6 s | 5.5 s |
 
-In proportion, the 16.2 s on a quiet machine become about 12. **That is an estimate:** `./refloat drill coordinator-restart` has not been run since.
+In proportion, the 16.2 s on a quiet machine become about 12. That was an estimate, and the drill has not borne it out.
 The run of over 70 s had another cause too. A local cluster with more nodes than cores gives every node only the quick compiler.
 What remains is cache misses in hash maps, and the collector, which takes about half of all processor time. Flat arrays in place of an object for each shard and file would cut both.
 
+## The drill at version 8
+
+Both runs had seed 1725383136 and the optimising compiler, which we got by `REFLOAT_JAVA_OPTS=-XX:ActiveProcessorCount=8`. The machine's other cores were full.
+
+| commit | cores | replay | |
+|---|---|---|---|
+| `ba7c49dd` | 5 | **39.6 s** | 108 s of processor time |
+| `1f0dc719` | 7 | **35.4 s** | 27 s on the applying thread, 51 s in the collector, 10 s in compilers, and 8 s on other threads |
+
+The applying thread took twice what it did in the bare JVM, so more cores cannot help much. **We do not know whether the code has become slower, or the machine was busier.** One run on an idle machine would tell.
+The collector had eight threads on fewer cores, and a heap that began at 256 MB. We meant to time other settings on a copy of the cluster, but took that copy after the drill had trimmed the log.
+
 ## Test
 
-`SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged.
+`SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged. Only the drill tests the time, and it is too long for CI.

@@ -48,3 +48,5 @@ Both earlier tests had one server, and timed a split. In `AdmissionTest.aMergeAc
 | Keep the room on the first server while the merge waits for the second | Not built. Two servers could each keep all their room for the other, and an order among servers would still leave room idle for a whole queue's length |
 | Let a merge in at its first turn, on either server | Not built. Merges with an idle neighbour would pass a busy server's queue for ever |
 | **At its turn on the second server, let it exceed the limit on the first** | Taken. It has then waited in both queues, and no server gets more than one merge beyond the highest limit. The merge ends after 36 of the 800 |
+
+With that, other tables took **1.82 s** at p99 amid all 10,000 operations (seed 1189256122). That run had the shape `tiny` on three cores, so it is no like-for-like comparison.
