@@ -36,6 +36,7 @@ The rest of this page lists every decision, by area.
 - [Reading and fencing beside a rack that has just gone silent](decisions/storage-silent-rack.md)
 - [What the file service does when a rack falls silent](decisions/storage-and-a-lost-rack.md). It takes the detector's hint.
 - [Sealing before the verdict, and storage's other waits](decisions/preparing-the-fence.md). Seal on suspicion, and mark on the verdict.
+- [A seal extends a short copy](decisions/extending-short-copies.md). After a real cut, copying a whole segment held up the fence for up to 0.5 s.
 - [What a killed server and a takeover still waited for](decisions/killed-server-and-both-leaders.md). Two timers, and heirs that read ahead in both cases.
 
 ## Recovery: splitting and replaying logs

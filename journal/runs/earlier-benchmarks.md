@@ -60,7 +60,7 @@ Later commits changed how the coordinator sends commands, how heirs wait for spl
 | no healthy server is evicted; the rack's return breaks nothing | none; no request failed, and none waited over 0.33 s | met |
 | 80% of linear growth in writes a second | 100% from 30 servers to 600, but 74% from 120 | see [below](#writes-a-second) |
 
-![Shards back online against time, at full size](../../docs/plots/full.svg)
+![Shards back online against time, at full size](plots/full.svg)
 
 | run | seed | from detection, s | from the fault, s | fence, split, open, client | bystanders' p99 and longest, ms | million writes checked |
 |---|---|---|---|---|---|---|
