@@ -273,6 +273,8 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `WokenHostTest`, `StoreOnOldDisksTest`, `StoredFormatsTest`, `EditFuzz`, and the planted `raised-limits-bring-back` | | More cases and samples, and version 8 | As strict. No assertion went |
 | The planted `pieces-skip-a-family` | Patched the shard's reader alone. Servers now refuse such a read, so the bug did no harm and was [not caught](decisions/planted-bugs.md#at-version-8) | Also takes that refusal away. The same command | Stricter. It is the same wrong answer, which now takes two mistakes |
 | The simulation, and the model of chaos | | A seed with no lease begins with a suspended server. Each heavy worker reads one wide row across a drop. Nothing was removed, but those seeds' schedules differ | Stricter, with the same limits. The random faults begin a few seconds later in those seeds |
+| The coordinator's `SimulatedCluster.settle` | It waited until no operation ran, and then took the image in which nothing may be half done | It also asks that none runs just after the image, and otherwise waits on | A drain's own move began in between, and passed for a leftover. The assertions are the same. As strict: no assertion is retried, and a true leftover stays in every later image |
+| The drills' `ExpiringRows` | Slept between puts even when it was behind | Sleeps only when it is ahead | As strict. It sends at least as much, and checks the same |
 
 ## Those that were still called weaker
 
@@ -284,7 +286,6 @@ These verdicts are from version 8. Where a row does not say that we ran somethin
 | `NewOwnerTest`, an unanswered backlog | It now demands that nothing more is sent until a call times out. After 18 s of timeouts 7,888 different changes have been tried, so that is no bound to demand |
 | `ReadBacklogTest`, 800 cold gets | Tightened from 5.1 to 3.9 s, so no wave of reads is to spare. We ran the old 2.3 s, and it fails at 3.6 s. It was met only by refusing gets that had time left |
 | The planted `time-by-wall-clock` | Its lost half is back as `hide-by-wall-clock`, which the wide simulation catches at its second seed. No planted bug skips the witnesses; `ClocksOfRequestsTest` and `OneRackTest` cover those |
-| the coordinator's `SimulatedCluster.settle` | It waited until no operation ran, and then took the image in which nothing may be half done | It also asks that none runs just after the image, and otherwise waits on | A drain's own move began in between, and passed for a leftover. The assertions are the same. Not yet read independently |
 | **Restored earlier, as a later row says** | |
 | `HdfsDefaultsTest` (E15), `drill rack-loss` before its fault, `RepairScenario`, `ByteRegexTest`, and both cases of `aHarmlessShardWhoseHeirsCrash…` | Nothing is left to do. Seven of eight is the known bug K27 |
 | **Not weaker after all** | |

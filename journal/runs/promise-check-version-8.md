@@ -6,7 +6,7 @@ and a record of what clients sent and got back, held against each promise by a j
 ## What failed
 
 - **`clocks` broke the 60 s on the frozen build,** `1f0dc719`. A client whose clock was slow waited out its timeout for puts that the cure of C4 refuses.
-- **`starved` broke it twice,** with outages of 107 s and, after a fix, 102 s. It held with 51 s at `0c425d1a`, so [T1](../bugs/chaos-on-two-cores-has-no-slack.md) has become worse, though that run had another seed.
+- **`starved` broke it in all three runs,** with outages of 107 s and, after a fix, 102 and 95 s. Earlier builds took 47 to 73 s with other seeds, so [T1](../bugs/chaos-on-two-cores-has-no-slack.md) seems to have become worse. We ran no old build beside it.
 - **`racks` and `big` each broke it once,** on four cores, by one or two long reads. [The causes](#the-outages) are below.
 - **Each of the four new cures had a neighbouring case** that lost a cell or gave a wrong answer. All [are cured](#the-cures-and-what-is-left).
 - **One part of K34 is reported, and not mended:** a move that old disks have undone.
@@ -28,7 +28,7 @@ Expiry was late only within the time for which the whole cluster had been off. O
 | `3ceb1275` | `full` | 408750212 | 60,535 | 8 | 37.9 s | held |
 | `f741b456` | `partitions` | 247133996 | 134,331 | 17 | 11.0 s | held |
 | `f741b456` | `few-clocks` | 551692391 | 118,539 | 5 | 41.7 s | held |
-| `f741b456` | `starved` | 807313371 | 61,212 | 8 | 107.3 s | **Broke** the 60 s |
+| `f741b456` | `starved` | 807313371 | 61,212 | 8 | 107.3 s | **Broke** the 60 s. The last scan timed out |
 | `f741b456` | `big` | 739697723 | 46,804 | 20 | 44.2 s | **Broke** the 60 s |
 | `5125de3a` | `storms` | 236250143 | 107,384 | 151 | 18.6 s | held |
 | `5125de3a` | `gateway` | 159660300 | 103,958 | 19 | 42.4 s | held |
@@ -39,7 +39,18 @@ Expiry was late only within the time for which the whole cluster had been off. O
 | `1f0dc719` | `one-host` | 125950176 | 139,084 | 12 | 29.0 s | held |
 | `1f0dc719` | `racks` | 58624727 | 116,836 | 24 | 32.9 s | held |
 | `1f0dc719` | `power` | 432374658 | 101,789 | 5 | 37.5 s | held |
+| `1f0dc719` | `storms` | 350727123 | 137,820 | 178 | 7.0 s | held |
+| `1f0dc719` | `mixed` | 360139533 | 114,507 | 23 | 39.1 s | held |
+| `1f0dc719` | `gateway` | 633091956 | 86,923 | 10 | 54.0 s | held |
+| `1f0dc719` | `partitions` | 920461078 | 129,634 | 17 | 9.2 s | held |
+| `1f0dc719` | `disks` | 35748540 | 114,478 | 15 | 38.3 s | held |
+| `1f0dc719` | `heirs` | 459633005 | 126,069 | 13 | 14.1 s | held |
+| `1f0dc719` | `big` | 280911847 | 53,380 | 16 | 36.0 s | held |
+| `a6b0974a` | `full` | 497289038 | 87,289 | 10 | 34.6 s | held |
+| `a6b0974a` | `starved` | 871064391 | 53,557 | 6 | 94.9 s | **Broke** the 60 s. The last scan timed out |
+| `a6b0974a` | `few-clocks` | 820493185 | 110,299 | 5 | 47.4 s | held |
 
+The product was frozen at `1f0dc719`. Later commits changed only the command line's messages, and how soon a client goes on after an accepted loss.
 The first three seeds are those that broke at version 7. Before the first run, a mistake in our own script ended ten attempts before any had started a node.
 
 ### The outages
@@ -50,6 +61,7 @@ The first three seeds are those that broke at version 7. Before the first run, a
 - **`starved` 807313371.** A coordinator was active 33 to 37 s after each of three power cuts, and was then replaced in the middle of the recovery. Twice it resigned, because it could not hear servers that were starved by their opens.
   Once a standby took over 1.1 s into its term, by a timer that had run since the term before. The last scan timed out, so a loss in the last power cut would not have been seen.
   The timer was fixed and the limit for resigning stretched, and we ran the seed again. It still broke, and one coordinator still resigned. Opening some 80 small shards took about 50 s while the clients' backlog waited, and 15 s after the last cut, which has no load.
+  A fresh seed broke it too, and its last scan timed out. We did not trace that run.
 - **`racks` 503493990.** No shard was away for over 42.5 s. But a scan visits its shards in turn, and one took 88 s while eleven servers were killed. Fences mostly took under 0.5 s, and opening 100 to 144 small shards then took 13 to 16 s.
   We guessed that the opens were waiting behind requests. A developer's profile of that seed showed that requests took only 14% of the servers' processor time, and compiling 20%. Nothing was changed for it.
 - **`big` 739697723.** A get and a scan of one wide row were sent during a cold start of 44 s. Its pieces had not all come when two more servers were killed. The get timed out after 70 s, and the scan took 86 s.
@@ -118,3 +130,4 @@ It cannot show the brief's size, TLS, HDFS, overload, or anything that takes ove
 - `SchedulingTest`'s large read and `OneRackTest`'s limit of 50 ms were replaced at version 8. Both old checks were wrong.
 - The planted `pieces-skip-a-family` had become harmless, and was planted afresh. The simulation gained two staged faults. Neither removes a check.
 - `./dev test fast` no longer runs whole clusters. CI does not use that suite, and runs every test that it did.
+- The coordinator's `SimulatedCluster.settle` and the drills' `ExpiringRows` changed after the freeze, and are as strict.
