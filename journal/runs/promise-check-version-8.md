@@ -49,6 +49,11 @@ Expiry was late only within the time for which the whole cluster had been off. O
 | `a6b0974a` | `full` | 497289038 | 87,289 | 10 | 34.6 s | held |
 | `a6b0974a` | `starved` | 871064391 | 53,557 | 6 | 94.9 s | **Broke** the 60 s. The last scan timed out |
 | `a6b0974a` | `few-clocks` | 820493185 | 110,299 | 5 | 47.4 s | held |
+| `a6b0974a` | `pairs` | 335070320 | 111,211 | 22 | 28.0 s | held |
+| `010b368c` | `racks` | 602837150 | 115,394 | 24 | 17.9 s | held |
+| `010b368c` | `clocks` | 571794679 | 122,599 | 26 | 24.5 s | held |
+| `010b368c` | `power` | 395718846 | 95,855 | 6 | 36.6 s | held |
+| `010b368c` | `storms` | 535344242 | 97,954 | 144 | 15.1 s | held |
 
 The product was frozen at `1f0dc719`. Later commits changed only the command line's messages, and how soon a client goes on after an accepted loss.
 The first three seeds are those that broke at version 7. Before the first run, a mistake in our own script ended ten attempts before any had started a node.
@@ -57,12 +62,12 @@ The first three seeds are those that broke at version 7. Before the first run, a
 
 - **`clocks` 245344853.** One client's clock was 143 s slow for 76 s. Its own timestamps are then [refused in a family with a limit on age](../bugs/timestamps-without-right-clocks.md#a-young-cell-was-acknowledged-and-expired-early-c4).
   A request that was held up looks the same, so the client retries until its timeout of 70 s, and only then gives the reason. 82 changes waited so long, some of them behind such a put to their row. No shard was away for over 32 s.
-  To take those puts would expire cells early or late, and to fail them sooner would still refuse a valid request. Nothing was changed, and the judge was given no excuse.
-- **`starved` 807313371.** A coordinator was active 33 to 37 s after each of three power cuts, and was then replaced in the middle of the recovery. Twice it resigned, because it could not hear servers that were starved by their opens.
+  To take those puts would expire cells early or late, and to fail them sooner would still refuse a valid request. Nothing was changed, and the judge was given no excuse. That a later seed held does not clear this.
+- **`starved` 807313371.** A coordinator was active 32 to 37 s after each of three power cuts, and was then replaced in the middle of the recovery. Twice it resigned, because it could not hear servers that were starved by their opens.
   Once a standby took over 1.1 s into its term, by a timer that had run since the term before. The last scan timed out, so a loss in the last power cut would not have been seen.
   The timer was fixed and the limit for resigning stretched, and we ran the seed again. It still broke, and one coordinator still resigned. Opening some 80 small shards took about 50 s while the clients' backlog waited, and 15 s after the last cut, which has no load.
   A fresh seed broke it too, and its last scan timed out. We did not trace that run.
-- **`racks` 503493990.** No shard was away for over 42.5 s. But a scan visits its shards in turn, and one took 88 s while eleven servers were killed. Fences mostly took under 0.5 s, and opening 100 to 144 small shards then took 13 to 16 s.
+- **`racks` 503493990.** No shard was away for over 42.5 s. But a scan visits its shards in turn, and one took 88 s while nine servers were killed. Fences mostly took under 0.5 s, and opening 100 to 144 small shards then took 13 to 16 s.
   We guessed that the opens were waiting behind requests. A developer's profile of that seed showed that requests took only 14% of the servers' processor time, and compiling 20%. Nothing was changed for it.
 - **`big` 739697723.** A get and a scan of one wide row were sent during a cold start of 44 s. Its pieces had not all come when two more servers were killed. The get timed out after 70 s, and the scan took 86 s.
   [That limit was known](../bugs/wide-read-outlasted-its-timeout.md), and nothing was changed for it.
