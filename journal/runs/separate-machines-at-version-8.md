@@ -39,13 +39,13 @@ There were 185 machines of eight cores: 140 with four servers and a file node ea
 | heir has opened its shards | 0.95 | 2.59 |
 | shard is back | 0.99 | 2.76 |
 
-The probe took 0.58 to 0.85 s with no fault, and the cut itself was spread over 0.14 s. Half of the machines were over two thirds busy, and the load machines nearly nine tenths.
+The probe took 0.58 to 0.85 s with no fault, and the cut itself was spread over 0.14 s. In the run before, half of the machines were over two thirds busy, and the load machines nearly nine tenths.
 So this cluster could not have shown half a second. But the first second is ours: each step before the opens takes several times as long as with thirty servers. [The last run at this size](earlier-benchmarks.md#tidewells-size-on-188-machines) fenced in 0.1 s, so **that step has become slower.**
 Its blackouts were 3.06 to 5.16 s, of which detection took 1.75 s.
 
 The drill still reported seed 8232 as failed, because five members' clocks were known only to 5.2 to 5.7 ms, and it allows 5. Its check of order was that much less sharp.
 
-**Its figures for bystanders are bad, and we do not trust them.** The p99 was 137 s, and had been 19 s before the fault. Eight of the twenty members saw no wait over 2.6 s, and none had more than 0.4 s of requests unanswered at any time that we sampled.
+**Its figures for bystanders are bad, and we do not trust them.** The p99 was 137 s, and had been 19 s before the fault. Seven of the twenty members saw no wait over 2.6 s, and none had more than 0.4 s of requests unanswered at any time that we sampled.
 Waits count from when a request was due. We think that the one thread which writes expiring cells, a hundredth of the load, fell behind: it slept for zero time after each row, which gives up the processor. It no longer does, but no later run at this size got as far as its figures.
 
 In seed 8234 the catalog's leader was on a machine of another rack, which we cut too. A new one led 0.33 s after the verdict, yet the servers were declared dead only 2.9 s after the fault. We lost the new coordinator's log, and do not know why.
