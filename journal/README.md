@@ -3,7 +3,7 @@
 The journal says why Refloat is as it is. Each decision has a page with the problem, the options and their numbers, what was chosen, and the wrong guesses.
 A page tells of its own time, so its names and figures may be out of date. [The manual](../README.md#read-on) describes today's product, and its [glossary](../docs/glossary.md) explains the terms.
 
-Beside the decisions below there are [the bugs](bugs/README.md), [the runs and reviews](runs/README.md), [every promise with its check](promises.md), and [every check that was changed](changed-checks.md).
+Beside the decisions below there are [the bugs](bugs/README.md), [the runs and reviews](runs/README.md), [every promise with its check](promises.md), and [every check that was changed](changed-checks.md). [Where version 8 left us](runs/after-version-8.md) says what should come next.
 
 ## The ten decisions that matter most
 

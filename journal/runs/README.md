@@ -68,3 +68,4 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Where quick verdicts, columns, snapshots and backups left us](after-quick-verdicts.md)
 - [Where the warm path, early commands, filters and bulk loads left us](after-the-warm-path.md)
 - [The closing runs at version 8](closing-runs-at-version-8.md)
+- [Where version 8 left us](after-version-8.md)
