@@ -12,6 +12,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [`twentieth` after the losses: no violation, and slower in two runs of three](twentieth-after-the-losses.md)
 - [`twentieth` with quick verdicts: half the blackout, all of it from detection](twentieth-with-quick-verdicts.md)
 - [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
+- [`twentieth` at version 8: 1.3 s against 1.6, and still over the limit](twentieth-at-version-8.md)
 - [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
 - [Separate machines at version 8](separate-machines-at-version-8.md)
 
