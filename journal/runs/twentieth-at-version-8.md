@@ -44,7 +44,20 @@ These runs were not traced, so the causes come from [shorter ones that were](../
 | opening | 0.19 to 0.58 | An heir's last opens compete with the first reads of the shards that it has opened. |
 | the clients' answers | 0.31 to 0.40 | A first read fetches a block of each run, and passes a dozen threads in three processes. With no fault and nothing to fetch, the probe takes 0.09 to 0.25 s on the survivors. |
 
-Timers are not the cause. In the simulation, where processors cost nothing, a lost rack's clients wait 0.21 to 0.27 s even when both leaders go with it.
+Timers are not the cause. In the simulation, where processors cost nothing, a lost rack's clients waited 0.21 to 0.25 s at eleven seeds of twelve, though both leaders went with it. The twelfth took 0.40 s, by a gap in a client's questions to the standby, which has since been closed.
+
+## `small`, beside HBase
+
+On another such machine, the same two commits ran `./refloat drill rack-loss --shape small --fault kill`, in turn with tuned HBase 2.6.4. Each lost three of twelve servers, with 300 shards and over 800 MB of log.
+Refloat had live traffic and lost those servers' file nodes too, and HBase had neither. A cluster of this size is not pinned. No run lost a write.
+
+| | from detection, s | from the fault, s | bystanders' p99, ms | seeds |
+|---|---|---|---|---|
+| old | 0.34, 0.26, 0.27 | 0.44, 0.33, 0.36 | 163, 81, 131 | 522335915, 1858729102, 1004523994 |
+| new | 0.33, 0.26, 0.33 | 0.46, 0.37, 0.41 | 159, 118, 156 | 360242415, 2076821550, 1442493275 |
+| HBase | 7.42, 7.50, 7.17 | 9.60, 10.55, 9.91 | | |
+
+**The new commit gains nothing here.** From the fault it was 18 to 54 ms slower in each pair, though the ranges overlap.
 
 ## Not run
 
