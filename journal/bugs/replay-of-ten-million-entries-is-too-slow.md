@@ -59,7 +59,7 @@ Both runs had seed 1725383136 and the optimising compiler, which we got by `REFL
 | `ba7c49dd` | 5 | **39.6 s** | 108 s of processor time |
 | `1f0dc719` | 7 | **35.4 s** | 27 s on the applying thread, 51 s in the collector, 10 s in compilers, and 8 s on other threads |
 
-The applying thread took twice what it did in the bare JVM, so more cores cannot help much. **We do not know whether the code has become slower, or the machine was busier.** One run on an idle machine would tell.
+The applying thread took twice what it did in the bare JVM, so more cores cannot help much. A third run, at `7d7a4d2d` with seed 985347240 on 24 cores of a nearly idle machine, took **22.9 s**, and 3.0 s from a snapshot. So much of the excess was the busy machine. The target of 15 s is missed, and an older build took 16.2 s on 32 cores.
 The collector had eight threads on fewer cores, and a heap that began at 256 MB. We meant to time other settings on a copy of the cluster, but took that copy after the drill had trimmed the log.
 
 ## Test

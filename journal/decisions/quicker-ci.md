@@ -33,3 +33,5 @@ Those come to 611 s a lane, so four lanes cannot do much better than 11 minutes 
 
 Each change had been tested only with the classes near it, and linted only in the files that it touched. That missed three things: a switch in an untouched file that a new kind of operation left incomplete,
 a merge that no longer came in `AutomaticSplitsTest`, and [two kinds of growth](../bugs/servers-kept-what-they-no-longer-needed.md) in the simulated months.
+
+At version 8, `./dev test fast` took 47 s in a built tree on 32 idle cores. The whole suite took 828 s at version 7.
