@@ -21,8 +21,11 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** docs/internals/formats.md lists what this adds. */
   public static final ClusterVersion V8 = new ClusterVersion(8);
 
+  /** docs/internals/formats.md lists what this adds. */
+  public static final ClusterVersion V9 = new ClusterVersion(9);
+
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = V8;
+  public static final ClusterVersion NEWEST = V9;
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;
