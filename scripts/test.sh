@@ -66,6 +66,7 @@ run_suite() {
     static)
       start lint
       start "$JAVA_HOME/bin/java" scripts/CheckLinks.java "$root"
+      start "$JAVA_HOME/bin/java" scripts/CheckKnownIssues.java "$root"
       start try_release
       ;;
   esac
