@@ -35,6 +35,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
+| BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
 
 ## Fixed
 
@@ -250,3 +251,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |  | [Lowering a limit deleted cells with no question](lowered-limit-asked-nothing.md) | fixed |
 | none | [An operator's compaction waited for a minute after each recovery](operators-compaction-waited-after-a-recovery.md) | fixed |
 | none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |
+| BK3, BK5 (N3), BK8, BK9 (AS2), UP10 (DR9), AS1 | [A backup was listed as complete, and could not be restored](complete-backup-could-not-be-restored.md) | fixed |
+| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed |
+| BK1, BK2, BK4 (DR2), BK10, BK13, PC13, N41 | [Backups and restores took all the memory, room and time that they liked](backups-and-restores-had-no-bounds.md) | fixed |
+| BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |

@@ -55,6 +55,7 @@ final class HdfsSpace implements AutoCloseable {
   private final Environment environment;
   private final Thread thread;
   private volatile StorageSpace space = StorageSpace.AMPLE;
+  private volatile long roomBytes = Long.MAX_VALUE;
 
   // Only for that thread.
   private Optional<Room> listed = Optional.empty();
@@ -82,6 +83,11 @@ final class HdfsSpace implements AutoCloseable {
     this.folder = folder;
     this.environment = environment;
     this.thread = environment.start("hdfs-space", this::askUntilInterrupted);
+  }
+
+  /** For files of two copies, which is the fewest that are acknowledged. */
+  long roomBytes() {
+    return roomBytes;
   }
 
   StorageSpace get() {
@@ -230,6 +236,8 @@ final class HdfsSpace implements AutoCloseable {
         log.warn("Shared storage is now {}", now.level());
       }
       space = now;
+      roomBytes =
+          room.capacity == 0 ? Long.MAX_VALUE : Math.max(room.remaining - room.reserve(), 0) / 2;
     } catch (IOException e) {
       // The last answer stands. Callers that need the NameNode find out for themselves.
     }

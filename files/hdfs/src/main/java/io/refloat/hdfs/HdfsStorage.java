@@ -104,6 +104,11 @@ public final class HdfsStorage implements SharedStorage {
   }
 
   @Override
+  public long measureRoom() {
+    return space.roomBytes();
+  }
+
+  @Override
   public StorageSpace space() {
     return space.get();
   }

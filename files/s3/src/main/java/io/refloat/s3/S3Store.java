@@ -2,20 +2,24 @@ package io.refloat.s3;
 
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 
+import io.refloat.backup.BackupException;
 import io.refloat.backup.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects of a bucket whose keys begin with a prefix. */
 record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
@@ -31,17 +35,16 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
 
   @Override
   public OptionalLong size(String key) throws IOException {
-    try {
-      return OptionalLong.of(
-          call(key, () -> client.headObject(it -> it.bucket(bucket).key(prefix + key)))
-              .contentLength());
-    } catch (NoSuchFileException _) {
-      return OptionalLong.empty();
-    }
+    return head(key).stream().mapToLong(HeadObjectResponse::contentLength).findAny();
   }
 
   @Override
-  public List<String> list(String folder) throws IOException {
+  public boolean expires(String key) throws IOException {
+    return head(key).filter(it -> it.expiration() != null || it.restore() != null).isPresent();
+  }
+
+  @Override
+  public Map<String, Long> list(String folder) throws IOException {
     return call(
         folder,
         () ->
@@ -49,8 +52,9 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
                 .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + folder))
                 .contents()
                 .stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .toList());
+                .collect(
+                    Collectors.toMap(
+                        it -> it.key().substring(prefix.length()), S3Object::size, Math::max)));
   }
 
   @Override
@@ -63,6 +67,15 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
     client.close();
   }
 
+  private Optional<HeadObjectResponse> head(String key) throws IOException {
+    try {
+      return Optional.of(
+          call(key, () -> client.headObject(it -> it.bucket(bucket).key(prefix + key))));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
   /** Fails as a file system would, so that callers can tell what is worth another try. */
   <T> T call(String key, Supplier<T> request) throws IOException {
     String address = "s3://" + bucket + "/" + prefix + key;
@@ -71,9 +84,9 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
     } catch (SdkException e) {
       throw switch (e) {
         case NoSuchKeyException _ -> new NoSuchFileException(address);
-        case NoSuchBucketException _ -> new FileSystemException(address, null, "no such bucket");
+        case NoSuchBucketException _ -> throw new BackupException(address + ": no such bucket", e);
         case S3Exception refusal when refusal.statusCode() == HTTP_FORBIDDEN ->
-            new AccessDeniedException(address);
+            new AccessDeniedException(address, null, refusal.awsErrorDetails().errorCode());
         default -> new IOException(address + ": " + e.getMessage(), e);
       };
     }

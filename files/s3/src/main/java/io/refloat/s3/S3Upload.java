@@ -1,15 +1,18 @@
 package io.refloat.s3;
 
+import com.google.protobuf.ByteString;
 import io.refloat.backup.ObjectStore;
-import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -18,13 +21,21 @@ final class S3Upload implements ObjectStore.Upload {
   /** S3 takes 10,000 parts, so an object may have 80 GB. */
   static final int PART_BYTES = 8 << 20;
 
+  /** Small enough that the collector gives none a region of its own. */
+  private static final int PIECE_BYTES = 64 << 10;
+
+  private static final int EXISTS = 412;
+  private static final int NOT_IMPLEMENTED = 501;
+
   private final S3Store store;
   private final S3Client client;
   private final String bucket;
   private final String key;
   private final String fullKey;
-  private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
   private final List<CompletedPart> parts = new ArrayList<>();
+
+  /** In the pieces in which it came, so that a part is never copied. */
+  private ByteString unsent = ByteString.EMPTY;
 
   /** From the first part until the commit. */
   private @Nullable String uploadId;
@@ -40,34 +51,40 @@ final class S3Upload implements ObjectStore.Upload {
   @Override
   public void write(byte[] bytes, int from, int length) throws IOException {
     if (unsent.size() >= PART_BYTES) {
-      parts.add(store.call(key, this::sendPart));
+      sendPart();
     }
-    unsent.write(bytes, from, length);
+    unsent =
+        unsent.concat(
+            ByteString.readFrom(new ByteArrayInputStream(bytes, from, length), PIECE_BYTES));
   }
 
   @Override
   public void commit() throws IOException {
-    if (parts.isEmpty()) {
-      byte[] body = unsent.toByteArray();
-      var request =
-          PutObjectRequest.builder()
-              .bucket(bucket)
-              .key(fullKey)
-              .contentMD5(Md5Utils.md5AsBase64(body));
-      store.call(key, () -> client.putObject(request.build(), RequestBody.fromBytes(body)));
-      return;
+    commit(null);
+  }
+
+  private void commit(@Nullable String ifNoneMatch) throws IOException {
+    String tag = parts.isEmpty() ? sendWhole(ifNoneMatch) : joinParts(ifNoneMatch);
+    // S3 sends its 200 before it knows the outcome, and the SDK takes an empty body for a success.
+    if (tag == null) {
+      throw new IOException("S3 did not confirm that it has stored " + key);
     }
-    parts.add(store.call(key, this::sendPart));
-    store.call(
-        key,
-        () ->
-            client.completeMultipartUpload(
-                it ->
-                    it.bucket(bucket)
-                        .key(fullKey)
-                        .uploadId(uploadId)
-                        .multipartUpload(all -> all.parts(parts))));
     uploadId = null;
+  }
+
+  @Override
+  public void commitIfAbsent() throws IOException {
+    try {
+      commit("*");
+    } catch (IOException e) {
+      int status = e.getCause() instanceof S3Exception refusal ? refusal.statusCode() : 0;
+      if (status != EXISTS && status != NOT_IMPLEMENTED) {
+        throw e;
+      }
+      if (status == NOT_IMPLEMENTED && store.size(key).isEmpty()) {
+        commit();
+      }
+    }
   }
 
   @Override
@@ -80,12 +97,37 @@ final class S3Upload implements ObjectStore.Upload {
     }
   }
 
-  private CompletedPart sendPart() {
-    if (uploadId == null) {
-      uploadId = client.createMultipartUpload(it -> it.bucket(bucket).key(fullKey)).uploadId();
+  private @Nullable String sendWhole(@Nullable String ifNoneMatch) throws IOException {
+    var request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(fullKey)
+            .ifNoneMatch(ifNoneMatch)
+            .contentMD5(Md5Utils.md5AsBase64(unsent.newInput()));
+    return store.call(key, () -> client.putObject(request.build(), body())).eTag();
+  }
+
+  private @Nullable String joinParts(@Nullable String ifNoneMatch) throws IOException {
+    if (!unsent.isEmpty()) {
+      sendPart();
     }
-    byte[] body = unsent.toByteArray();
-    unsent.reset();
+    var request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(bucket)
+            .key(fullKey)
+            .uploadId(uploadId)
+            .ifNoneMatch(ifNoneMatch)
+            .multipartUpload(all -> all.parts(parts));
+    return store.call(key, () -> client.completeMultipartUpload(request.build())).eTag();
+  }
+
+  private void sendPart() throws IOException {
+    if (uploadId == null) {
+      uploadId =
+          store
+              .call(key, () -> client.createMultipartUpload(it -> it.bucket(bucket).key(fullKey)))
+              .uploadId();
+    }
     int number = parts.size() + 1;
     var request =
         UploadPartRequest.builder()
@@ -93,8 +135,14 @@ final class S3Upload implements ObjectStore.Upload {
             .key(fullKey)
             .uploadId(uploadId)
             .partNumber(number)
-            .contentMD5(Md5Utils.md5AsBase64(body));
-    String tag = client.uploadPart(request.build(), RequestBody.fromBytes(body)).eTag();
-    return CompletedPart.builder().partNumber(number).eTag(tag).build();
+            .contentMD5(Md5Utils.md5AsBase64(unsent.newInput()));
+    String tag = store.call(key, () -> client.uploadPart(request.build(), body())).eTag();
+    parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+    unsent = ByteString.EMPTY;
+  }
+
+  private RequestBody body() {
+    return RequestBody.fromContentProvider(
+        unsent::newInput, unsent.size(), "application/octet-stream");
   }
 }

@@ -38,6 +38,11 @@ public interface SharedStorage extends AutoCloseable {
     return StorageSpace.AMPLE;
   }
 
+  /** No more than this many bytes of new files would fit before storage is full. It may block. */
+  default long measureRoom() {
+    return Long.MAX_VALUE;
+  }
+
   /** Begins a file, which nobody can see until {@link FileWriter#commit}. */
   FileWriter createFile(StoragePath path);
 

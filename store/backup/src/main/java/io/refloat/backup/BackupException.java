@@ -20,7 +20,8 @@ public final class BackupException extends RuntimeException {
   /** Whether another try, perhaps by another server, may succeed. */
   public static boolean mayPass(Exception failure) {
     return switch (failure) {
-      case FileSystemException _ -> false;
+      // The JDK has a class for each lasting refusal, and none for ESTALE, EIO or ETIMEDOUT.
+      case FileSystemException it -> it.getClass() == FileSystemException.class;
       case IOException _ -> true;
       case StorageException it ->
           it.reason() == Reason.UNAVAILABLE || it.reason() == Reason.ALREADY_EXISTS;

@@ -3,6 +3,7 @@ package io.refloat.backup;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One attempt at a backup, and the keys of what it stores.
@@ -11,13 +12,16 @@ import java.util.regex.Pattern;
  */
 public record BackupId(String name, String attempt) {
   static final String BACKUPS = "backups/";
+  static final String INDEX = "index/";
   static final String FILES = "files/";
 
-  private static final String NAME = "\\w[\\w.-]*+";
+  private static final String NAME = "\\w[\\w.-]*";
   private static final String ATTEMPT = "[0-9a-f]{32}";
   private static final Pattern OWN = Pattern.compile(NAME + "/" + ATTEMPT);
-  private static final Pattern HEADER =
-      Pattern.compile(BACKUPS + "(" + NAME + ")/(" + ATTEMPT + ")\\.header");
+  private static final Pattern HEADER_OR_MANIFEST =
+      Pattern.compile(BACKUPS + "(" + NAME + ")/(" + ATTEMPT + ")\\.(header|manifest)");
+  private static final Pattern INDEX_ENTRY =
+      Pattern.compile(INDEX + "(" + NAME + ")\\.(" + ATTEMPT + ")");
   private static final Pattern FILE =
       Pattern.compile(
           FILES + ATTEMPT + "/[0-9a-f]{64}(" + Pattern.quote(ObjectChecksum.BY_PIECES) + ")?");
@@ -28,11 +32,13 @@ public record BackupId(String name, String attempt) {
     }
   }
 
-  static Optional<BackupId> ofHeader(String key) {
-    Matcher header = HEADER.matcher(key);
-    return header.matches()
-        ? Optional.of(new BackupId(header.group(1), header.group(2)))
-        : Optional.empty();
+  /** The attempt whose header, manifest or entry in the index this is. */
+  static Optional<BackupId> of(String key) {
+    return Stream.of(HEADER_OR_MANIFEST, INDEX_ENTRY)
+        .map(it -> it.matcher(key))
+        .filter(Matcher::matches)
+        .findFirst()
+        .map(it -> new BackupId(it.group(1), it.group(2)));
   }
 
   static boolean isFile(String key) {
@@ -50,6 +56,10 @@ public record BackupId(String name, String attempt) {
 
   String manifestKey() {
     return folder() + attempt + ".manifest";
+  }
+
+  String indexKey() {
+    return INDEX + name + "." + attempt;
   }
 
   String fileKey(String fingerprint) {

@@ -1,6 +1,7 @@
 package io.refloat.backup;
 
 import io.refloat.environment.AddOns;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +43,7 @@ public record BackupLocation(String text) {
   }
 
   /** The caller closes the result. */
-  public BackupRepository open() {
+  public BackupRepository open() throws IOException {
     Matcher s3 = S3.matcher(text);
     if (!s3.matches()) {
       return new BackupRepository(new FolderStore(Path.of(text).normalize()));

@@ -1,5 +1,6 @@
 package io.refloat.backup;
 
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
 import io.refloat.protocol.backup.BackupManifest;
@@ -9,25 +10,35 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
- * The backups in one place. Each is a header, then its files, and last a manifest, which may also
- * name the files of earlier ones. Any number of clusters and commands may use it at once, with no
- * lock: a backup stores its header before it reads another's manifest, and {@link #prune} deletes
- * nothing while a header lacks its manifest. Thread-safe.
+ * The backups in one place. Each is a header and an entry in the index, then its files, and last a
+ * manifest, which may also name the files of earlier ones. A backup exists until all three records
+ * of it are gone. Any number of clusters and commands may use a place at once, with no lock: a
+ * backup stores its header before it reads another's manifest, and {@link #prune} deletes nothing
+ * while a backup lacks its manifest. Thread-safe.
  */
 public final class BackupRepository implements Closeable {
   /** What a listing can tell. Only {@link #verify} reads the manifest and the files. */
   public enum State {
     COMPLETE,
     UNFINISHED,
+    UNREADABLE,
     DAMAGED
   }
 
-  /** A backup in a listing. The header of a damaged one is empty. */
+  private static final long MOST_HEADER_BYTES = 64 << 10;
+
+  /** Once parsed, a manifest takes several times its size. */
+  private static final long MOST_MANIFEST_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 6, 1 << 30);
+
+  /** A backup in a listing. The header of a damaged or unreadable one is empty. */
   public record Entry(BackupId id, State state, BackupHeader header) {}
 
   private final ObjectStore store;
@@ -40,15 +51,13 @@ public final class BackupRepository implements Closeable {
 
   /** Oldest first. */
   public List<Entry> list() throws IOException {
-    var keys = new HashSet<>(store.list(BackupId.BACKUPS));
+    Set<String> keys = records();
     var entries = new ArrayList<Entry>();
-    for (BackupId id : begunAmong(keys)) {
+    for (BackupId id : attemptsAmong(keys)) {
       try {
-        BackupHeader header = objects.readMessage(id.headerKey(), BackupHeader.parser());
-        boolean finished = keys.contains(id.manifestKey());
-        entries.add(new Entry(id, finished ? State.COMPLETE : State.UNFINISHED, header));
-      } catch (BackupException _) {
-        entries.add(new Entry(id, State.DAMAGED, BackupHeader.getDefaultInstance()));
+        entries.add(entry(id, keys));
+      } catch (IOException _) {
+        entries.add(new Entry(id, State.UNREADABLE, BackupHeader.getDefaultInstance()));
       }
     }
     entries.sort(Comparator.comparingLong(it -> it.header().getTakenMicros()));
@@ -57,20 +66,28 @@ public final class BackupRepository implements Closeable {
 
   /** Fails with a {@link BackupException} unless the backup of that name is complete. */
   public Entry find(String name) throws IOException {
-    Entry best =
-        list().stream()
-            .filter(it -> it.id().name().equals(name))
-            .min(Comparator.comparing(Entry::state))
-            .orElseThrow(() -> unknown(name));
-    return switch (best.state()) {
-      case COMPLETE -> best;
-      case UNFINISHED -> throw new BackupException("backup '" + name + "' is unfinished");
-      case DAMAGED -> throw new BackupException(best.id().headerKey() + " is damaged");
-    };
+    var refusal = unknown(name);
+    for (BackupId id : attemptsAt(name)) {
+      try {
+        BackupHeader header = header(id);
+        if (isFinished(id)) {
+          return new Entry(id, State.COMPLETE, header);
+        }
+        refusal = new BackupException("backup '" + name + "' is unfinished");
+      } catch (BackupException e) {
+        refusal = e;
+      }
+    }
+    throw refusal;
+  }
+
+  public boolean isFinished(BackupId id) throws IOException {
+    return store.size(id.manifestKey()).isPresent();
   }
 
   public BackupManifest manifest(BackupId id) throws IOException {
-    BackupManifest manifest = objects.readMessage(id.manifestKey(), BackupManifest.parser());
+    BackupManifest manifest =
+        objects.readMessage(id.manifestKey(), BackupManifest.parser(), MOST_MANIFEST_BYTES);
     if (!manifest.getFilesList().stream().map(BackupFile::getKey).allMatch(BackupId::isFile)) {
       throw new BackupException(id.manifestKey() + " is damaged: it names a foreign file");
     }
@@ -85,6 +102,9 @@ public final class BackupRepository implements Closeable {
         objects.read(file.getKey(), file.getBytes(), (_, _, length) -> progress.accept(length));
       } catch (BackupException e) {
         faults.add(String.valueOf(e.getMessage()));
+      } catch (IOException e) {
+        requireBegun(id); // a place that is away is not a fault of each file
+        faults.add(file.getKey() + " cannot be read: " + BackupException.describe(e));
       }
     }
     return faults;
@@ -92,9 +112,18 @@ public final class BackupRepository implements Closeable {
 
   /** Takes a name. Of two attempts that race for it, neither may get it. Idempotent. */
   public void begin(BackupId id, BackupHeader header) throws IOException {
-    requireNoRival(id);
+    store.prepare();
+    requireNoRival(id, attemptsAt(id.name()));
     objects.writeMessage(id.headerKey(), header);
-    requireNoRival(id);
+    if (header.getClusterVersion() >= ClusterVersion.V9.number()) {
+      objects.writeMessage(id.indexKey(), BackupHeader.getDefaultInstance());
+    }
+    List<BackupId> listed = attemptsAt(id.name());
+    requireNoRival(id, listed);
+    if (!listed.contains(id)) {
+      throw new BackupException(
+          "the listings of that place do not show " + id.headerKey() + ", which was just stored");
+    }
   }
 
   /** The latest sound backup of the same table, whose files one that has begun may share. */
@@ -105,23 +134,32 @@ public final class BackupRepository implements Closeable {
           && entry.header().getTable().equals(header.getTable())) {
         try {
           return Optional.of(manifest(entry.id()));
-        } catch (BackupException _) {
-          // Damaged or just deleted. An older one saves less, but is as safe.
+        } catch (BackupException | IOException _) {
+          // Damaged, archived or just deleted. An older one saves less, but is as safe.
         }
       }
     }
     return Optional.empty();
   }
 
+  /** Completes a backup whose files are all there, unless another manifest has done so. */
   public void finish(BackupId id, BackupManifest manifest) throws IOException {
+    if (manifest.getSerializedSize() > MOST_MANIFEST_BYTES) {
+      throw new BackupException(
+          "the coordinator could not restore so many shards and files; give it a larger heap");
+    }
     requireBegun(id);
+    requirePresent(manifest.getFilesList());
     objects.writeMessage(id.manifestKey(), manifest);
     requireBegun(id);
+    if (!isFinished(id)) {
+      throw new IOException(id.manifestKey() + " was stored, but is not there");
+    }
   }
 
   /** Deletes a backup, finished or not. Its files stay until {@link #prune}. */
   public void delete(String name) throws IOException {
-    List<BackupId> attempts = begun().stream().filter(it -> it.name().equals(name)).toList();
+    List<BackupId> attempts = attemptsAt(name);
     if (attempts.isEmpty()) {
       throw unknown(name);
     }
@@ -132,26 +170,23 @@ public final class BackupRepository implements Closeable {
 
   /** The same for one attempt, which need not have begun. */
   public void discard(BackupId id) throws IOException {
-    store.delete(id.headerKey());
+    store.delete(id.indexKey());
     store.delete(id.manifestKey());
+    store.delete(id.headerKey());
   }
 
   /** Deletes the files that no backup needs, and returns how many there were. */
   public int prune() throws IOException {
     // Listed first, so that none belongs to a backup that begins later.
-    var unused = new HashSet<>(store.list(BackupId.FILES));
+    var unused = new HashSet<>(store.list(BackupId.FILES).keySet());
     unused.removeIf(key -> !BackupId.isFileOrDraft(key));
-    // One that begins amid a listing may share the files of one that is deleted amid it.
+    // One that begins amid a listing may share the files of one that is deleted amid it. And a
+    // place that is away looks empty, so it must be seen to be there between two listings.
     var counted = new HashSet<BackupId>();
-    List<BackupId> fresh = begun();
+    spareFilesOfFurtherBackups(counted, unused);
     do {
-      for (BackupId id : fresh) {
-        requireFinished(id);
-        manifest(id).getFilesList().forEach(file -> unused.remove(file.getKey()));
-        counted.add(id);
-      }
-      fresh = begun().stream().filter(id -> !counted.contains(id)).toList();
-    } while (!fresh.isEmpty());
+      requireStillThere(unused);
+    } while (spareFilesOfFurtherBackups(counted, unused));
     for (String key : unused) {
       store.delete(key);
     }
@@ -176,26 +211,91 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  private void requireFinished(BackupId id) throws IOException {
-    if (store.size(id.manifestKey()).isEmpty()) {
-      throw new BackupException(
-          "no file can be deleted while backup '%s' is unfinished: wait for it or delete it, and prune again"
-              .formatted(id.name()));
+  BackupHeader header(BackupId id) throws IOException {
+    return objects.readMessage(id.headerKey(), BackupHeader.parser(), MOST_HEADER_BYTES);
+  }
+
+  private Entry entry(BackupId id, Set<String> listed) throws IOException {
+    try {
+      boolean finished = listed.contains(id.manifestKey()) || isFinished(id);
+      return new Entry(id, finished ? State.COMPLETE : State.UNFINISHED, header(id));
+    } catch (BackupException _) {
+      return new Entry(id, State.DAMAGED, BackupHeader.getDefaultInstance());
     }
   }
 
-  private void requireNoRival(BackupId id) throws IOException {
-    if (!begunAmong(new HashSet<>(store.list(id.folder()))).stream().allMatch(id::equals)) {
+  /** A server's word is not enough, since it may have written to some other place. */
+  private void requirePresent(List<BackupFile> files) throws IOException {
+    Map<String, List<BackupFile>> byFolder =
+        files.stream()
+            .collect(
+                Collectors.groupingBy(
+                    it -> it.getKey().substring(0, it.getKey().lastIndexOf('/') + 1)));
+    for (var folder : byFolder.entrySet()) {
+      Map<String, Long> sizes = store.list(folder.getKey());
+      for (BackupFile file : folder.getValue()) {
+        if (sizes.getOrDefault(file.getKey(), 0L)
+            != file.getBytes() + CheckedObjects.CHECKSUM_BYTES) {
+          objects.requireSize(file.getKey(), file.getBytes());
+        }
+      }
+    }
+  }
+
+  /** Says whether the place lists any backup that had not been counted. */
+  private boolean spareFilesOfFurtherBackups(Set<BackupId> counted, Set<String> unused)
+      throws IOException {
+    List<BackupId> all = attemptsAmong(records());
+    for (BackupId id : all) {
+      if (counted.contains(id)) {
+        continue;
+      }
+      if (isFinished(id)) {
+        manifest(id).getFilesList().forEach(file -> unused.remove(file.getKey()));
+      } else if (!hasLostItsName(id, all)) {
+        throw new BackupException(
+            "no file can be deleted while backup '%s' is unfinished: wait for it or delete it, and prune again"
+                .formatted(id.name()));
+      }
+    }
+    return counted.addAll(all);
+  }
+
+  /** Such an attempt has not passed {@link #begin}, and never will. */
+  private boolean hasLostItsName(BackupId id, List<BackupId> all) throws IOException {
+    for (BackupId other : all) {
+      if (!other.equals(id) && other.name().equals(id.name()) && isFinished(other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void requireStillThere(Set<String> listed) throws IOException {
+    if (!listed.isEmpty() && store.size(listed.iterator().next()).isEmpty()) {
+      throw new BackupException(
+          "a file has vanished, so the place is away or somebody else is pruning it: prune again");
+    }
+  }
+
+  private static void requireNoRival(BackupId id, List<BackupId> namesakes) {
+    if (!namesakes.stream().allMatch(id::equals)) {
       throw new BackupException("backup '" + id.name() + "' already exists there");
     }
   }
 
-  private List<BackupId> begun() throws IOException {
-    return begunAmong(new HashSet<>(store.list(BackupId.BACKUPS)));
+  private List<BackupId> attemptsAt(String name) throws IOException {
+    return attemptsAmong(records()).stream().filter(it -> it.name().equals(name)).toList();
   }
 
-  private static List<BackupId> begunAmong(Set<String> keys) {
-    return keys.stream().sorted().map(BackupId::ofHeader).flatMap(Optional::stream).toList();
+  private Set<String> records() throws IOException {
+    var keys = new HashSet<>(store.list(BackupId.BACKUPS).keySet());
+    keys.addAll(store.list(BackupId.INDEX).keySet());
+    return keys;
+  }
+
+  private static List<BackupId> attemptsAmong(Set<String> keys) {
+    return keys.stream().sorted().map(BackupId::of).flatMap(Optional::stream).distinct().toList();
   }
 
   private static BackupException unknown(String name) {

@@ -4,9 +4,9 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 
@@ -14,8 +14,7 @@ import java.util.Arrays;
 record CheckedObjects(ObjectStore store) {
   static final int CHUNK_BYTES = 1 << 20;
 
-  private static final int CHECKSUM_BYTES = 32;
-  private static final int MAX_MESSAGE_BYTES = 1 << 30;
+  static final int CHECKSUM_BYTES = 32;
 
   /** Takes the contents of an object, a piece at a time. */
   interface Sink {
@@ -27,7 +26,15 @@ record CheckedObjects(ObjectStore store) {
     void writeTo(Sink sink) throws IOException;
   }
 
+  private interface Commit {
+    void of(ObjectStore.Upload upload) throws IOException;
+  }
+
   void write(String key, Source source) throws IOException {
+    write(key, source, ObjectStore.Upload::commit);
+  }
+
+  private void write(String key, Source source, Commit commit) throws IOException {
     var checksum = new ObjectChecksum(key);
     try (ObjectStore.Upload upload = store.create(key)) {
       source.writeTo(
@@ -36,14 +43,16 @@ record CheckedObjects(ObjectStore store) {
             upload.write(bytes, from, length);
           });
       upload.write(checksum.finish(), 0, CHECKSUM_BYTES);
-      upload.commit();
+      commit.of(upload);
     }
   }
 
+  /** The first to be stored stays, so a writer that was held up cannot undo its successor's. */
   void writeMessage(String key, MessageLite message) throws IOException {
-    byte[] bytes = message.toByteArray();
-    requireSmall(key, bytes.length);
-    write(key, sink -> sink.accept(bytes, 0, bytes.length));
+    if (store.size(key).isEmpty()) {
+      byte[] bytes = message.toByteArray();
+      write(key, sink -> sink.accept(bytes, 0, bytes.length), ObjectStore.Upload::commitIfAbsent);
+    }
   }
 
   /** What the sink has been given is right only once this has returned. */
@@ -69,34 +78,35 @@ record CheckedObjects(ObjectStore store) {
     }
   }
 
-  <M> M readMessage(String key, Parser<M> parser) throws IOException {
+  <M> M readMessage(String key, Parser<M> parser, long mostBytes) throws IOException {
     long bytes = Math.max(store.size(key).orElseThrow(() -> missing(key)) - CHECKSUM_BYTES, 0);
-    requireSmall(key, bytes);
-    var contents = new ByteArrayOutputStream();
-    read(key, bytes, contents::write);
+    if (bytes > mostBytes) {
+      throw new BackupException(
+          key
+              + " is damaged, or needs a larger heap: it has "
+              + bytes
+              + " bytes, and at most "
+              + mostBytes
+              + " can be read");
+    }
+    if (bytes > CHUNK_BYTES) {
+      read(key, bytes, (_, _, _) -> {}); // so that a damaged length takes no memory
+    }
+    var contents = ByteBuffer.allocate(Math.toIntExact(bytes));
+    read(key, bytes, contents::put);
     try {
-      return parser.parseFrom(contents.toByteArray());
+      return parser.parseFrom(contents.array());
     } catch (InvalidProtocolBufferException e) {
       throw new BackupException(key + " is damaged: " + e.getMessage(), e);
     }
   }
 
-  boolean exists(String key, long bytes) throws IOException {
-    return store.size(key).orElse(-1) == bytes + CHECKSUM_BYTES;
-  }
-
   /** So a stream that ends early is a broken connection, which is worth another try. */
-  private void requireSize(String key, long bytes) throws IOException {
+  void requireSize(String key, long bytes) throws IOException {
     long size = store.size(key).orElseThrow(() -> missing(key));
     if (bytes < 0 || size != bytes + CHECKSUM_BYTES) {
       throw new BackupException(
           "%s is damaged: it has %d bytes, not %d".formatted(key, size, bytes + CHECKSUM_BYTES));
-    }
-  }
-
-  private static void requireSmall(String key, long bytes) {
-    if (bytes > MAX_MESSAGE_BYTES) {
-      throw new BackupException(key + " has more than " + (MAX_MESSAGE_BYTES >> 20) + " MiB");
     }
   }
 

@@ -1,48 +1,66 @@
 package io.refloat.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
+import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Throttle;
 import io.refloat.environment.VersionGate;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupsGrpc;
 import io.refloat.protocol.backup.CopyFilesReply;
 import io.refloat.protocol.backup.CopyFilesRequest;
-import io.refloat.storage.FileReader;
-import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
-import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A server's part in backups and restores: it copies files to and from a repository, at a pace. */
+/**
+ * A server's part in backups and restores. However many batches it is given, it copies only a few
+ * files at a time, each operation at its own rate.
+ */
 public final class FileCopier {
-  /** Covers a sorted file's footer, and the end of what that describes. */
-  private static final int FINGERPRINT_BYTES = 16 << 10;
+  /** In bytes a second. Operations that ask for no more share this between them. */
+  public static final long USUAL_RATE = 128 << 20;
 
-  private static final int FILES_AT_ONCE = 4;
+  private static final int FILES_OF_A_BATCH = 4;
+
+  /** A file takes up to 12 MiB, on the heap for S3 and beside it for a restore. */
+  private static final int FILES_OF_A_SERVER =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / (128 << 20), FILES_OF_A_BATCH, 2 * FILES_OF_A_BATCH);
+
+  /** A batch for which nobody has asked for so long is given up. A takeover is shorter. */
+  private static final Duration UNWANTED_AFTER = Limits.CALL_TIMEOUT.multipliedBy(4);
 
   private final SharedStorage storage;
   private final VersionGate version;
   private final Environment environment;
   private final Throttle throttle;
-  private final Map<CopyFilesRequest, CompletableFuture<CopyFilesReply>> running =
-      new ConcurrentHashMap<>();
+  private final Semaphore freeLanes = new Semaphore(FILES_OF_A_SERVER, true);
+  private final Map<CopyFilesRequest, Batch> running = new ConcurrentHashMap<>();
+
+  /** For each recent operation, by what its batches have in common. */
+  private final Map<CopyFilesRequest, Throttle> paces =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(256)
+          .<CopyFilesRequest, Throttle>build()
+          .asMap();
+
+  private record Batch(CompletableFuture<CopyFilesReply> reply, Deadline wanted) {}
 
   public FileCopier(SharedStorage storage, VersionGate version, Environment environment) {
     this.version = version;
@@ -57,14 +75,23 @@ public final class FileCopier {
 
   /** The coordinator asks again every few seconds, in case its call or the reply was lost. */
   private CompletableFuture<CopyFilesReply> startOrJoin(CopyFilesRequest request) {
-    CompletableFuture<CopyFilesReply> batch =
-        running.computeIfAbsent(
-            request,
-            _ ->
-                CompletableFuture.supplyAsync(
-                    () -> copy(request), work -> environment.startDedicated("copy-files", work)));
-    batch.whenComplete((_, _) -> running.remove(request, batch));
-    return batch.copy();
+    var wanted = Deadline.after(environment, UNWANTED_AFTER);
+    var fresh = new Batch(new CompletableFuture<>(), wanted);
+    Batch batch = running.merge(request, fresh, (known, _) -> new Batch(known.reply(), wanted));
+    if (batch.equals(fresh)) {
+      batch
+          .reply()
+          .completeAsync(
+              () -> {
+                try {
+                  return copy(request);
+                } finally {
+                  running.remove(request);
+                }
+              },
+              work -> environment.startDedicated("copy-files", work));
+    }
+    return batch.reply().copy();
   }
 
   CopyFilesReply copy(CopyFilesRequest request) {
@@ -72,13 +99,16 @@ public final class FileCopier {
     var reply = CopyFilesReply.newBuilder();
     try (BackupRepository repository = new BackupLocation(request.getWhere()).open()) {
       repository.requireBegun(id);
+      var madeAt = new ClusterVersion(repository.header(id).getClusterVersion());
+      Throttle own =
+          paces.computeIfAbsent(
+              request.toBuilder().clearFiles().build(),
+              _ -> new Throttle(environment, Duration.ZERO));
+      var copy = new FileCopy(storage, repository, id, bytes -> pace(request, own, bytes));
       reply.addAllFiles(
           copyEach(
               request.getFilesList(),
-              file ->
-                  request.getRestore()
-                      ? restore(repository.objects(), file, request.getBytesPerSecond())
-                      : backUp(repository.objects(), id, file, request.getBytesPerSecond())));
+              file -> request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt)));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
       throw status.withDescription(BackupException.describe(e)).asRuntimeException();
@@ -101,13 +131,18 @@ public final class FileCopier {
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
-              copied[i] = copy.of(files.get(i));
+              freeLanes.acquireUninterruptibly();
+              try {
+                copied[i] = copy.of(files.get(i));
+              } finally {
+                freeLanes.release();
+              }
             }
           } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);
           }
         };
-    var lanes = new CompletableFuture<?>[Math.min(FILES_AT_ONCE, files.size())];
+    var lanes = new CompletableFuture<?>[Math.min(FILES_OF_A_BATCH, files.size())];
     Arrays.setAll(
         lanes,
         _ ->
@@ -121,71 +156,14 @@ public final class FileCopier {
     };
   }
 
-  private BackupFile backUp(CheckedObjects objects, BackupId id, BackupFile file, long rate)
-      throws IOException {
-    FileReader reader = storage.openFile(new StoragePath(file.getPath()));
-    BackupFile.Builder copied = file.toBuilder().setBytes(reader.length());
-    String fingerprint = fingerprint(file.getPath(), reader);
-    if (file.getKey().contains(fingerprint) && objects.exists(file.getKey(), reader.length())) {
-      return copied.build();
+  private void pace(CopyFilesRequest request, Throttle own, int bytes) {
+    own.pay(Throttle.nanosFor(bytes, request.getBytesPerSecond()));
+    throttle.pay(Throttle.nanosFor(bytes, Math.max(request.getBytesPerSecond(), USUAL_RATE)));
+    Batch batch = running.get(request);
+    // Before version 7 a coordinator asks only once.
+    if (batch != null && batch.wanted().hasPassed() && version.allows(ClusterVersion.V7)) {
+      throw new StorageException(
+          StorageException.Reason.UNAVAILABLE, "nobody asks for this batch any more");
     }
-    String key =
-        id.fileKey(fingerprint)
-            + (version.allows(ClusterVersion.V7) ? ObjectChecksum.BY_PIECES : "");
-    if (!objects.exists(key, reader.length())) {
-      objects.write(key, sink -> readAll(reader, paced(sink, rate)));
-    }
-    return copied.setKey(key).build();
-  }
-
-  private BackupFile restore(CheckedObjects objects, BackupFile file, long rate)
-      throws IOException {
-    var path = new StoragePath(file.getPath());
-    if (!storage.list(path.name(), "", 1).contains(path)) {
-      try (FileWriter writer = storage.createFile(path)) {
-        CheckedObjects.Sink sink =
-            (bytes, from, length) -> writer.write(ByteBuffer.wrap(bytes, from, length));
-        objects.read(file.getKey(), file.getBytes(), paced(sink, rate));
-        writer.commit();
-      }
-    }
-    return file;
-  }
-
-  /** A path is not enough: a cluster that was put back from copies of its disks uses it again. */
-  private static String fingerprint(String path, FileReader reader) {
-    int length = (int) Math.min(reader.length(), FINGERPRINT_BYTES);
-    return Hashing.sha256()
-        .newHasher()
-        .putString(path, UTF_8)
-        .putLong(reader.length())
-        .putBytes(reader.read(reader.length() - length, length))
-        .hash()
-        .toString();
-  }
-
-  /** The next chunk is on its way while the sink has this one. */
-  private static void readAll(FileReader reader, CheckedObjects.Sink sink) throws IOException {
-    Supplier<ByteBuffer> next = beginChunk(reader, 0);
-    for (long end = 0; end < reader.length(); ) {
-      ByteBuffer chunk = next.get();
-      end += chunk.remaining();
-      if (end < reader.length()) {
-        next = beginChunk(reader, end);
-      }
-      sink.accept(chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.remaining());
-    }
-  }
-
-  private static Supplier<ByteBuffer> beginChunk(FileReader reader, long from) {
-    return reader.beginRead(
-        from, (int) Math.min(reader.length() - from, CheckedObjects.CHUNK_BYTES));
-  }
-
-  private CheckedObjects.Sink paced(CheckedObjects.Sink sink, long bytesPerSecond) {
-    return (bytes, from, length) -> {
-      throttle.pay(Throttle.nanosFor(length, bytesPerSecond));
-      sink.accept(bytes, from, length);
-    };
   }
 }

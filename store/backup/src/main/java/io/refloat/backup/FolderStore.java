@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -17,8 +18,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -27,9 +28,14 @@ import java.util.UUID;
 /** Objects as files. A draft that a crash has left is listed, so that it can be deleted. */
 record FolderStore(Path root) implements ObjectStore {
   @Override
+  public void prepare() throws IOException {
+    createFolder(root);
+  }
+
+  @Override
   public Upload create(String key) throws IOException {
     Path target = root.resolve(key);
-    Files.createDirectories(folderOf(target));
+    createFolder(folderOf(target));
     Path draft = root.resolve(key + "." + UUID.randomUUID() + ".draft");
     return new Draft(draft, FileChannel.open(draft, CREATE_NEW, WRITE), target, root);
   }
@@ -49,8 +55,11 @@ record FolderStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String folder) throws IOException {
-    var keys = new ArrayList<String>();
+  public Map<String, Long> list(String folder) throws IOException {
+    if (Files.notExists(root)) {
+      throw new BackupException(root + ": no such folder");
+    }
+    var keys = new HashMap<String, Long>();
     Files.walkFileTree(
         root.resolve(folder),
         Set.of(FileVisitOption.FOLLOW_LINKS),
@@ -58,7 +67,10 @@ record FolderStore(Path root) implements ObjectStore {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            keys.add(root.relativize(file).toString());
+            if (attributes.isSymbolicLink()) {
+              throw new BackupException("the link " + file + " leads nowhere");
+            }
+            keys.put(root.relativize(file).toString(), attributes.size());
             return FileVisitResult.CONTINUE;
           }
 
@@ -79,7 +91,9 @@ record FolderStore(Path root) implements ObjectStore {
     try {
       Files.delete(file);
       sync(folderOf(file));
-      Files.delete(folderOf(file));
+      if (isFolderOfOneBackup(folderOf(file))) {
+        Files.delete(folderOf(file));
+      }
     } catch (NoSuchFileException | DirectoryNotEmptyException _) {
       // A folder goes with its last file.
     }
@@ -87,6 +101,18 @@ record FolderStore(Path root) implements ObjectStore {
 
   @Override
   public void close() {}
+
+  /**
+   * Unlike a folder, a link could be deleted while it has files. Others may be adding to the index.
+   */
+  private boolean isFolderOfOneBackup(Path folder) {
+    return !Files.isSymbolicLink(folder) && !folderOf(folder).equals(root);
+  }
+
+  private static void createFolder(Path folder) throws IOException {
+    NodeFolders.requireOutside(folder);
+    Files.createDirectories(folder);
+  }
 
   private static Path folderOf(Path file) {
     return Objects.requireNonNull(file.getParent());
@@ -108,6 +134,24 @@ record FolderStore(Path root) implements ObjectStore {
     public void commit() throws IOException {
       channel.force(true);
       Files.move(draft, target, ATOMIC_MOVE);
+      syncFolders();
+    }
+
+    @Override
+    public void commitIfAbsent() throws IOException {
+      channel.force(true);
+      try {
+        Files.createLink(target, draft);
+      } catch (FileSystemException | UnsupportedOperationException _) {
+        // It exists, or this file system has no hard links.
+        if (!Files.exists(target)) {
+          Files.move(draft, target);
+        }
+      }
+      syncFolders();
+    }
+
+    private void syncFolders() throws IOException {
       for (Path at = target.getParent(); at != null && at.startsWith(root); at = at.getParent()) {
         sync(at);
       }

@@ -4,7 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -12,6 +12,9 @@ import java.util.OptionalLong;
  * did, from any machine. Thread-safe.
  */
 public interface ObjectStore extends Closeable {
+  /** Makes the place if it can. To list one that does not exist is an error. */
+  default void prepare() throws IOException {}
+
   /** Begins an object, which nobody sees until it is committed. */
   Upload create(String key) throws IOException;
 
@@ -21,8 +24,13 @@ public interface ObjectStore extends Closeable {
   /** Empty if the object is missing. */
   OptionalLong size(String key) throws IOException;
 
-  /** The keys at any depth below {@code folder}, which ends in a slash. */
-  List<String> list(String folder) throws IOException;
+  /** Whether the place has announced that it will delete or archive the object by itself. */
+  default boolean expires(String key) throws IOException {
+    return false;
+  }
+
+  /** The keys at any depth below {@code folder}, which ends in a slash, each with its size. */
+  Map<String, Long> list(String folder) throws IOException;
 
   /** Does nothing if the object is missing. */
   void delete(String key) throws IOException;
@@ -33,5 +41,8 @@ public interface ObjectStore extends Closeable {
 
     /** Makes it durable and visible, whole, in place of any with the same key. */
     void commit() throws IOException;
+
+    /** The same, but one with that key stays, if the place has a way to see to that. */
+    void commitIfAbsent() throws IOException;
   }
 }

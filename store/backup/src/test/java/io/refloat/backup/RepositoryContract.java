@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.backup.BackupRepository.Entry;
 import io.refloat.backup.BackupRepository.State;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
@@ -20,10 +21,13 @@ import io.refloat.storage.memory.MemoryStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,7 +37,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds for backups in every kind of place. */
 public abstract class RepositoryContract {
-  private static final BackupHeader HEADER = BackupHeader.newBuilder().setTable("t").build();
+  private static final BackupHeader HEADER =
+      BackupHeader.newBuilder()
+          .setTable("t")
+          .setClusterVersion(ClusterVersion.NEWEST.number())
+          .build();
 
   private final Environment environment = Environment.system();
   private final SharedStorage storage = new MemoryStorage(environment).connect(environment);
@@ -42,8 +50,9 @@ public abstract class RepositoryContract {
   private final Random random = new Random(1);
   private long bytesPerSecond = Long.MAX_VALUE;
   private int attempts;
-  private String where;
-  private BackupRepository repository;
+  protected String where;
+  protected BackupRepository repository;
+  protected int version = HEADER.getClusterVersion();
 
   /** A new, empty one for each call. */
   protected abstract String newPlace() throws IOException;
@@ -187,13 +196,175 @@ public abstract class RepositoryContract {
     assertThat(environment.since(start)).isGreaterThan(Duration.ofMillis(290));
   }
 
+  @Test
+  public final void aFileThatThePlaceWillDeleteIsNotShared() throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    var withRule =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public boolean expires(String key) {
+            return true;
+          }
+        };
+    BackupId id = begin("tuesday");
+
+    var copy = new FileCopy(storage, new BackupRepository(withRule), id, _ -> {});
+
+    assertThat(copy.backUp(earlier, ClusterVersion.NEWEST).getKey()).contains(id.attempt());
+  }
+
+  @Test
+  public final void aRottenFileIsCopiedAgainAndNotShared() throws IOException {
+    BackupFile earlier = fileOf(backUp("monday", stored("sorted/1/1", 5_000)), 0);
+    rewrite(earlier.getKey(), this::withOneBitWrong);
+
+    assertThat(repository.verify(backUp("tuesday", earlier), _ -> {})).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  public final void aBackupWhoseFileIsNotInThePlaceCannotFinish(boolean cutShort)
+      throws IOException {
+    BackupId id = begin("monday");
+    BackupManifest manifest = copy(id, stored("sorted/1/1", 100), stored("sorted/1/2", 100));
+    String key = manifest.getFiles(1).getKey();
+    if (cutShort) {
+      rewrite(key, it -> Arrays.copyOf(it, 99));
+    } else {
+      repository.objects().store().delete(key);
+    }
+
+    assertThatThrownBy(() -> repository.finish(id, manifest)).hasMessageContaining(key);
+    assertThat(repository.list()).extracting(Entry::state).containsExactly(State.UNFINISHED);
+  }
+
+  @Test
+  public final void aManifestThatWasHeldUpDoesNotReplaceTheOneThatCompletedTheBackup()
+      throws IOException {
+    BackupFile shared = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
+    BackupId id = begin("tuesday");
+    BackupManifest late = copy(id, shared);
+    var heldUp =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public Upload create(String key) throws IOException {
+            repository.delete("monday");
+            repository.finish(id, copy(id, shared.toBuilder().clearKey().build()));
+            assertThat(repository.prune()).isEqualTo(1);
+            return super.create(key);
+          }
+        };
+
+    new BackupRepository(heldUp).finish(id, late);
+
+    assertThat(repository.verify(id, _ -> {})).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  public final void aBackupThatLacksItsHeaderKeepsItsFilesUntilItIsDeleted(int madeAt)
+      throws IOException {
+    version = madeAt;
+    BackupId id = backUp("monday", stored("sorted/1/1", 100));
+    repository.objects().store().delete(id.headerKey());
+
+    assertThat(repository.prune()).isZero();
+    assertThat(repository.list()).extracting(Entry::state).containsExactly(State.DAMAGED);
+
+    repository.delete("monday");
+    assertThat(repository.prune()).isEqualTo(1);
+  }
+
+  @Test
+  public final void soDoesOneThatLacksItsManifestToo() throws IOException {
+    BackupId id = backUp("monday", stored("sorted/1/1", 100));
+    repository.objects().store().delete(id.headerKey());
+    repository.objects().store().delete(id.manifestKey());
+
+    assertThatThrownBy(repository::prune).hasMessageContaining("'monday'");
+
+    repository.delete("monday");
+    assertThat(repository.prune()).isEqualTo(1);
+  }
+
+  @Test
+  public final void aLateHeaderBesideACompleteNamesakeStopsNoPrune() throws IOException {
+    BackupId complete = backUp("monday", stored("sorted/1/1", 100));
+    backUp("old", stored("sorted/1/2", 100));
+    repository.delete("old");
+    repository.objects().writeMessage(new BackupId("monday", "f".repeat(32)).headerKey(), HEADER);
+
+    assertThat(repository.prune()).isEqualTo(1);
+    assertThat(repository.verify(complete, _ -> {})).isEmpty();
+  }
+
+  /** SeaweedFS leaves a folder of such a name out of its listings. */
+  @Test
+  public final void aNameThatMeansSomethingToTheServerIsListedAndSpared() throws IOException {
+    BackupId id = backUp("docs.versions", stored("sorted/1/1", 100));
+
+    assertThat(repository.prune()).isZero();
+    assertThat(repository.list()).extracting(Entry::state).containsExactly(State.COMPLETE);
+    assertThat(repository.find("docs.versions").id()).isEqualTo(id);
+  }
+
+  @Test
+  public final void aBackupThatNoListingShowsDoesNotBegin() {
+    var blind =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public Map<String, Long> list(String folder) {
+            return Map.of();
+          }
+        };
+
+    assertThatThrownBy(
+            () -> new BackupRepository(blind).begin(new BackupId("b", "f".repeat(32)), HEADER))
+        .hasMessageContaining("listings");
+  }
+
+  @Test
+  public final void filesHaveTheFormOfTheVersionInTheHeader() throws IOException {
+    version = 6;
+    assertThat(fileOf(backUp("old", stored("sorted/1/1", 100)), 0).getKey()).doesNotEndWith(".crc");
+    version = 7;
+    assertThat(fileOf(backUp("new", stored("sorted/1/2", 100)), 0).getKey()).endsWith(".crc");
+  }
+
+  @Test
+  public final void oneUnreadableBackupStopsNoOther() throws IOException {
+    BackupId sound = backUp("monday", stored("sorted/1/1", 100));
+    BackupId archived = backUp("old", stored("sorted/1/2", 100));
+    var guarded =
+        new BackupRepository(
+            new ForwardingStore(repository.objects().store()) {
+              @Override
+              public InputStream open(String key) throws IOException {
+                if (key.contains(archived.attempt()) && !key.equals(archived.manifestKey())) {
+                  throw new AccessDeniedException("archived");
+                }
+                return super.open(key);
+              }
+            });
+
+    assertThat(guarded.find("monday").id()).isEqualTo(sound);
+    assertThat(guarded.latestLike(HEADER)).contains(repository.manifest(sound));
+    assertThat(guarded.list())
+        .extracting(it -> it.state().name())
+        .containsOnly("COMPLETE", "UNREADABLE");
+    assertThat(guarded.verify(archived, _ -> {}))
+        .singleElement()
+        .asString()
+        .contains(fileOf(archived, 0).getKey());
+  }
+
   private BackupId begin(String name) throws IOException {
     var id = new BackupId(name, "%032x".formatted(++attempts));
-    repository.begin(id, HEADER);
+    repository.begin(id, HEADER.toBuilder().setClusterVersion(version).build());
     return id;
   }
 
-  private BackupId backUp(String name, BackupFile... files) throws IOException {
+  protected final BackupId backUp(String name, BackupFile... files) throws IOException {
     BackupId id = begin(name);
     repository.finish(id, copy(id, files));
     return id;
@@ -217,15 +388,15 @@ public abstract class RepositoryContract {
         .setBytesPerSecond(bytesPerSecond);
   }
 
-  private BackupFile fileOf(BackupId id, int index) throws IOException {
+  protected final BackupFile fileOf(BackupId id, int index) throws IOException {
     return repository.manifest(id).getFiles(index);
   }
 
-  private List<String> storedFiles() throws IOException {
-    return repository.objects().store().list(BackupId.FILES);
+  private Set<String> storedFiles() throws IOException {
+    return repository.objects().store().list(BackupId.FILES).keySet();
   }
 
-  private BackupFile stored(String path, int length) {
+  protected final BackupFile stored(String path, int length) {
     var bytes = new byte[length];
     random.nextBytes(bytes);
     try (FileWriter writer = storage.createFile(new StoragePath(path))) {

@@ -203,6 +203,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term.engine().post(new SchemaSpreader(term, table)::spread);
         case Effect.AnnounceVersion(var version) -> announcer.announce(version);
         case Effect.RunTransfer transfer -> transfers.start(transfer);
+        case Effect.DiscardTransfer transfer -> transfers.discard(transfer);
         case Effect.ExpectHandover handover -> assignments.expect(handover);
         case Effect.Start(var call) -> call.run();
       }

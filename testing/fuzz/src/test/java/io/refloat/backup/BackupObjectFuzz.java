@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -73,6 +74,11 @@ public final class BackupObjectFuzz implements FuzzTarget {
         }
 
         @Override
+        public void commitIfAbsent() {
+          objects.putIfAbsent(key, out.toByteArray());
+        }
+
+        @Override
         public void close() {}
       };
     }
@@ -88,8 +94,10 @@ public final class BackupObjectFuzz implements FuzzTarget {
     }
 
     @Override
-    public List<String> list(String folder) {
-      return objects.keySet().stream().filter(key -> key.startsWith(folder)).toList();
+    public Map<String, Long> list(String folder) {
+      return objects.entrySet().stream()
+          .filter(it -> it.getKey().startsWith(folder))
+          .collect(Collectors.toMap(Map.Entry::getKey, it -> (long) it.getValue().length));
     }
 
     @Override

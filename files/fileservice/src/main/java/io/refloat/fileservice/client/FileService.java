@@ -140,6 +140,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public long measureRoom() {
+    return new RoomSurvey(nodes).measure();
+  }
+
+  @Override
   public StorageSpace space() {
     return nodes.freeSpace().space();
   }

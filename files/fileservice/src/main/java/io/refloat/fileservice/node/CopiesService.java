@@ -36,6 +36,8 @@ import io.refloat.protocol.files.RevokeManyRequest;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.RoomReply;
+import io.refloat.protocol.files.RoomRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -67,6 +69,7 @@ final class CopiesService implements AutoCloseable {
   private final CopyStore store;
   private final Fetcher fetcher;
   private final DiskProbe probe;
+  private final DiskReserve disk;
   private final DamageSearches searches;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
@@ -91,6 +94,7 @@ final class CopiesService implements AutoCloseable {
     this.store = store;
     this.fetcher = fetcher;
     this.probe = probe;
+    this.disk = folder.disk();
     this.searches = new DamageSearches(environment, store, folder);
     this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
@@ -122,6 +126,13 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getRemainsMethod(),
         RemainsRequest::getNode,
         request -> urgentFetches.answer(() -> remains(request)));
+    add(
+        routes,
+        CopiesGrpc.getRoomMethod(),
+        RoomRequest::getNode,
+        _ ->
+            CompletableFuture.completedFuture(
+                RoomReply.newBuilder().setBytes(disk.roomBytes()).build()));
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
     add(
         routes,

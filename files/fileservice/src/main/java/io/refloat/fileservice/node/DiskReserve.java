@@ -68,6 +68,12 @@ final class DiskReserve implements Disk, AutoCloseable {
     return last;
   }
 
+  /** What was free above the reserve when it was last measured. */
+  long roomBytes() {
+    Space space = last.space;
+    return Math.max(space.freeBytes() - DiskSpace.reserveOf(space.totalBytes()), 0);
+  }
+
   /** As last measured. */
   boolean isFull() {
     return last.room.compareTo(DiskSpace.FULL) >= 0;

@@ -49,6 +49,10 @@ final class Capacity {
     return new StorageSpace(level, reserve() / 8, free + " of " + total + " bytes are free");
   }
 
+  synchronized long room() {
+    return Math.max(free() - reserve(), 0);
+  }
+
   private long free() {
     return total - used - takenByOthers;
   }

@@ -102,6 +102,11 @@ public final class MemoryStorage implements SharedStorage {
   }
 
   @Override
+  public long measureRoom() {
+    return contents.capacity().room();
+  }
+
+  @Override
   public StorageSpace space() {
     return contents.capacity().space();
   }

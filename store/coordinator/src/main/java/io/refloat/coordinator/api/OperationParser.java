@@ -3,6 +3,7 @@ package io.refloat.coordinator.api;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.refloat.backup.BackupLocation;
+import io.refloat.backup.FileCopier;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.operations.AlterTable;
@@ -63,7 +64,6 @@ final class OperationParser {
   private static final Pattern FAMILY_NAME = Pattern.compile("[\\w.-]++");
   private static final Pattern CLAIMED_NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final int MAX_TOKEN_LENGTH = 256;
-  private static final long USUAL_COPY_RATE = 128 << 20;
   private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
 
@@ -131,7 +131,7 @@ final class OperationParser {
   }
 
   private static TransferOrder order(SubmitRequest request, BackupCopy copy) {
-    long rate = copy.hasBytesPerSecond() ? copy.getBytesPerSecond() : USUAL_COPY_RATE;
+    long rate = copy.hasBytesPerSecond() ? copy.getBytesPerSecond() : FileCopier.USUAL_RATE;
     require(rate >= 1 << 10 && rate <= 1L << 40, "a rate is from 1 KiB to 1 TiB a second");
     return new TransferOrder(
         request.hasRestoreBackup(),

@@ -50,6 +50,7 @@ final class CopyDispatcher {
   private final Deque<BackupFile> waiting = new ArrayDeque<>();
   private final Map<Address, Batch> running = new LinkedHashMap<>();
   private final Map<Address, Deadline> resting = new HashMap<>();
+  private final Map<Address, Integer> failures = new HashMap<>();
   private final Map<String, BackupFile> copied = new HashMap<>();
   private long bytesLeft;
 
@@ -99,7 +100,8 @@ final class CopyDispatcher {
     running.entrySet().removeIf(it -> hasEnded(it.getKey(), it.getValue(), servers));
     running.replaceAll((server, it) -> it.isUnanswered() ? ask(server, it.files(), it.due()) : it);
     resting.values().removeIf(Deadline::hasPassed);
-    for (Address server : servers) {
+    var failedLeast = Comparator.comparingInt((Address it) -> failures.getOrDefault(it, 0));
+    for (Address server : servers.stream().sorted(failedLeast).toList()) {
       if (!waiting.isEmpty() && !running.containsKey(server) && !resting.containsKey(server)) {
         running.put(server, start(server, bytesLeft / servers.size()));
       }
@@ -158,6 +160,7 @@ final class CopyDispatcher {
     if (status.getCode() == Status.Code.FAILED_PRECONDITION || giveUp.hasPassed()) {
       throw new BackupException(why);
     }
+    failures.merge(server, 1, Integer::sum);
     resting.put(server, Deadline.after(environment, REST));
     log.warn("Trying again, as {}", why);
   }

@@ -45,6 +45,9 @@ record SnapshotExport(TransferContext context, BackupRepository repository) {
     if (transfer.stage() == Transfer.Stage.NEW) {
       repository.begin(id, header);
     }
+    if (repository.isFinished(id)) {
+      return; // by a predecessor, so a prune may already be deleting whatever that does not name
+    }
     var manifest =
         BackupManifest.newBuilder()
             .setHead(SnapshotCodec.encode(snapshot.head()))

@@ -50,6 +50,15 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
           "the backup is of cluster version %d, and this cluster is at %d; upgrade it first"
               .formatted(backup.header().getClusterVersion(), active));
     }
+    long room = context.term().storage().measureRoom();
+    if (backup.header().getBytes() > room) {
+      throw new BackupException(
+          "the backup has "
+              + (backup.header().getBytes() >> 20)
+              + " MiB, and storage has room for "
+              + (room >> 20)
+              + "; drop a table, or add space");
+    }
     return backup.id();
   }
 

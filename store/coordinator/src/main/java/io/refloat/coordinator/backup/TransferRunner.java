@@ -1,37 +1,87 @@
 package io.refloat.coordinator.backup;
 
 import io.refloat.backup.BackupException;
+import io.refloat.backup.BackupLocation;
 import io.refloat.backup.BackupRepository;
 import io.refloat.coordinator.backup.TransferContext.RolledBackException;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.environment.Deadline;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.ProcedureId;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs each transfer of a term on a thread of its own, and rolls back those that fail. */
+/** Runs the transfers of a term, a few at a time for each place, and rolls back those that fail. */
 public final class TransferRunner {
   private static final Logger log = LoggerFactory.getLogger(TransferRunner.class);
 
+  /** Each keeps all servers busy, and holds its list of files in this process. */
+  private static final int AT_ONCE = 4;
+
   private final Term term;
-  private final Set<Long> running = ConcurrentHashMap.newKeySet();
+  private final Set<Long> known = new HashSet<>();
+
+  /** The first few of each list are running. Both are guarded by this. */
+  private final Map<Route, List<TransferContext>> queues = new HashMap<>();
+
+  /** A restore waits for no backup, and nothing waits for another place. */
+  private record Route(BackupLocation where, boolean restore) {
+    Route(TransferContext context) {
+      this(context.order().where(), context.order().restore());
+    }
+  }
 
   public TransferRunner(Term term) {
     this.term = term;
   }
 
-  /** Does nothing if that transfer is running already. */
-  public void start(Effect.RunTransfer effect) {
-    if (running.add(effect.operation())) {
+  /** Does nothing if that transfer is running or waiting already. */
+  public synchronized void start(Effect.RunTransfer effect) {
+    if (known.add(effect.operation())) {
       var context = new TransferContext(term, effect.operation(), effect.order());
-      term.environment().startDedicated("transfer", () -> run(context));
+      List<TransferContext> queue =
+          queues.computeIfAbsent(new Route(context), _ -> new ArrayList<>());
+      queue.add(context);
+      if (queue.size() <= AT_ONCE) {
+        launch(context);
+      }
     }
+  }
+
+  public void discard(Effect.DiscardTransfer effect) {
+    Transfer transfer = effect.transfer();
+    if (effect.order().restore()) {
+      term.engine().post(it -> new UnreferencedFileScan(term).sweep(it, transfer.epoch()));
+    } else {
+      var context = new TransferContext(term, transfer.operation(), effect.order());
+      term.environment().start("discard", new BackupDiscard(context, transfer)::run);
+    }
+  }
+
+  private synchronized void ended(TransferContext context) {
+    known.remove(context.operation());
+    List<TransferContext> queue = Objects.requireNonNull(queues.get(new Route(context)));
+    queue.remove(context);
+    if (queue.isEmpty()) {
+      queues.remove(new Route(context));
+    } else if (queue.size() >= AT_ONCE) {
+      launch(queue.get(AT_ONCE - 1));
+    }
+  }
+
+  private void launch(TransferContext context) {
+    term.environment().startDedicated("transfer", () -> run(context));
   }
 
   private void run(TransferContext context) {
@@ -41,27 +91,27 @@ public final class TransferRunner {
           context.update(
               (_, now) -> restore ? now : SnapshotExport.withAttempt(now, term.environment()));
       try {
-        finish(context, first);
+        if (first.stage() != Transfer.Stage.DONE) {
+          finish(context, first);
+        }
       } catch (RolledBackException _) {
-        discard(context, first);
+        if (!restore) {
+          new BackupDiscard(context, first).tryOnce(); // this thread may have stored a late header
+        }
       }
     } catch (RolledBackException | NotActiveException | InterruptedException e) {
       log.info("Operation {} is no longer this thread's: {}", context.operation(), e.toString());
     } finally {
-      running.remove(context.operation());
+      ended(context);
     }
   }
 
-  /**
-   * A failure is durable before anything is discarded, or a successor might complete the backup.
-   */
   private void finish(TransferContext context, Transfer first) throws InterruptedException {
     String failure = first.failure().isEmpty() ? attempt(context) : first.failure();
     if (failure.isEmpty()) {
       context.update((_, now) -> now.at(Transfer.Stage.DONE, 100));
       return;
     }
-    discard(context, context.update((_, now) -> now.failed(failure)));
     context.onCore((it, _) -> it.cancel(new ProcedureId(context.operation()), failure));
   }
 
@@ -87,20 +137,6 @@ public final class TransferRunner {
         }
         term.environment().sleep(CopyDispatcher.REST);
       }
-    }
-  }
-
-  /**
-   * Frees the backup's name. If this fails it is listed as unfinished, until somebody deletes it.
-   */
-  private static void discard(TransferContext context, Transfer transfer) {
-    if (context.order().restore()) {
-      return;
-    }
-    try (BackupRepository repository = context.order().where().open()) {
-      repository.discard(context.idOf(transfer));
-    } catch (IOException | RuntimeException e) {
-      log.warn("Cannot discard backup {}: {}", context.order().backup(), e.toString());
     }
   }
 }

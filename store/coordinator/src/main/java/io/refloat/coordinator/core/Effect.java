@@ -3,6 +3,7 @@ package io.refloat.coordinator.core;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.Transfer;
 import io.refloat.environment.ClusterVersion;
 import java.util.List;
 
@@ -23,6 +24,9 @@ public sealed interface Effect {
 
   /** Copies files to or from a backup, until its transfer is recorded as done or has ended. */
   record RunTransfer(long operation, TransferOrder order) implements Effect {}
+
+  /** Removes what a transfer that is rolled back has left. A backup then forgets its attempt. */
+  record DiscardTransfer(Transfer transfer, TransferOrder order) implements Effect {}
 
   /** Says that an operation will close these shards, and at once open their rows on that server. */
   record ExpectHandover(long operation, List<ShardId> shards, IncarnationId next)

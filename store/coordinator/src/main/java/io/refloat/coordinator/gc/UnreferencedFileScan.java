@@ -3,6 +3,7 @@ package io.refloat.coordinator.gc;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
@@ -12,6 +13,7 @@ import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +39,32 @@ public final class UnreferencedFileScan {
     long sinceLastDue = transaction.clock().toNanos() % INTERVAL.toNanos();
     transaction.after(
         INTERVAL.minusNanos(sinceLastDue),
-        later -> {
-          ClusterImage image = later.state().image();
-          term.inBackground("sweep", () -> find(new UnreferencedFiles(image)), this::found);
+        later -> sweep(later, StorageLayout.FOLDERS, this::schedule));
+  }
+
+  /** Sweeps the files of one epoch at once. */
+  public void sweep(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, AssignmentEpoch epoch) {
+    sweep(transaction, List.of(StorageLayout.SORTED_FILES + epoch.value() + "/"), _ -> {});
+  }
+
+  private void sweep(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<String> folders,
+      Consumer<Transaction<ClusterState, ClusterChange, Effect>> afterwards) {
+    ClusterImage image = transaction.state().image();
+    term.inBackground(
+        "sweep",
+        () -> find(new UnreferencedFiles(image), folders),
+        (later, answer) -> {
+          found(later, answer);
+          afterwards.accept(later);
         });
   }
 
-  private List<String> find(UnreferencedFiles strays) {
+  private List<String> find(UnreferencedFiles strays, List<String> folders) {
     var found = new ArrayList<String>();
-    for (String folder : StorageLayout.FOLDERS) {
+    for (String folder : folders) {
       List<StoragePath> page = term.storage().list(folder, "", PAGE);
       while (!page.isEmpty() && found.size() < MOST_PER_SWEEP) {
         page.stream().map(StoragePath::name).filter(strays::contains).forEach(found::add);
@@ -55,7 +74,7 @@ public final class UnreferencedFileScan {
     return found;
   }
 
-  private void found(
+  private static void found(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       CallResult<List<String>> answer) {
     switch (answer) {
@@ -66,6 +85,5 @@ public final class UnreferencedFileScan {
       }
       case CallResult.Failed(Throwable cause) -> log.warn("The sweep failed: {}", cause.toString());
     }
-    schedule(transaction);
   }
 }

@@ -21,7 +21,7 @@ public record CreateBackup(TransferOrder order, int percent) implements Snapshot
   public Plan<ClusterState, ClusterChange, Effect> plan() {
     return Plan.<ClusterState, ClusterChange, Effect>begin()
         .step("check", this::check, Step::done)
-        .step("begin", TransferSteps::begin, steps()::end)
+        .step("begin", TransferSteps::begin, steps()::abandon)
         .step("take a snapshot", step -> step.spawn(List.of(snapshot())), Step::done)
         .step("copy its files", steps()::copy, Step::done)
         .commit("delete the snapshot", steps()::end);

@@ -23,7 +23,7 @@ public record RestoreBackup(TransferOrder order, Optional<Long> maxAgeMicros, in
     var copied =
         Plan.<ClusterState, ClusterChange, Effect>begin()
             .step("check", this::check, Step::done)
-            .step("begin", TransferSteps::begin, steps()::end)
+            .step("begin", TransferSteps::begin, steps()::abandon)
             .step("copy the backup's files", steps()::copy, Step::done);
     return cloning().after(copied).then("delete the snapshot", steps()::end);
   }

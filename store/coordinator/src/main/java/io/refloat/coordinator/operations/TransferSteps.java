@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** The steps that a backup and a restore have in common. */
@@ -26,7 +27,18 @@ record TransferSteps(TransferOrder order, int percent, IntFunction<Refusable> wi
         : step.send(new Effect.RunTransfer(id, order)).waitFor(new Transfer.Key(id));
   }
 
-  /** The last step, and also the undo of {@link #begin}. */
+  /**
+   * Undoes {@link #begin}. A backup waits until its name is free, so a successor sees to that too.
+   */
+  Next abandon(Step<ClusterState, ClusterChange, Effect> step) {
+    Optional<Transfer> begun =
+        step.state().transfer(step.id().value()).filter(it -> !it.attempt().isEmpty());
+    begun.ifPresent(it -> step.send(new Effect.DiscardTransfer(it, order)));
+    return begun.isEmpty() || order.restore()
+        ? end(step)
+        : step.waitFor(new Transfer.Key(step.id().value()));
+  }
+
   Next end(Step<ClusterState, ClusterChange, Effect> step) {
     step.change(new ClusterChange.TransferEnded(step.id().value()));
     return new SnapshotSteps(step, order.snapshot()).discard();

@@ -5,7 +5,7 @@ package io.refloat.coordinator.state;
  *
  * @param attempt the backup's, or empty until that is settled
  * @param epoch that of the folder into which a restore copies, which the sweep leaves alone
- * @param failure empty unless it has failed
+ * @param failure empty, unless a coordinator of version 8 or before recorded why it will cancel it
  */
 public record Transfer(
     long operation,
@@ -34,9 +34,5 @@ public record Transfer(
 
   public Transfer at(Stage next, int percentDone) {
     return new Transfer(operation, next, attempt, epoch, percentDone, failure);
-  }
-
-  public Transfer failed(String why) {
-    return new Transfer(operation, stage, attempt, epoch, percent, why);
   }
 }

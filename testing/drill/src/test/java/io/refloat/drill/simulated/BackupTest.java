@@ -19,12 +19,15 @@ import io.refloat.client.Table;
 import io.refloat.client.TableInfo;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.drill.disaster.NumberedRows;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.storage.memory.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -196,6 +199,95 @@ class BackupTest {
           assertRestored(cluster);
           assertThatThrownBy(() -> admin(cluster).run(restore("b")))
               .hasMessageContaining("already exists");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void aBackupThatIsRolledBackLeavesNothingListedThoughItsCoordinatorDies(int afterMillis) {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster);
+          long id = admin(cluster).submit(backUp("b").withCopyRate(SLOW));
+          cluster.sleep(Duration.ofSeconds(10));
+          assertThat(admin(cluster).cancel(id)).isTrue();
+          cluster.sleep(Duration.ofMillis(afterMillis));
+          cluster.kill("coordinator");
+          cluster.startCoordinator(cluster.storage);
+
+          assertThat(admin(cluster).await(id).getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          try (BackupRepository repository = new BackupLocation(where.toString()).open()) {
+            assertThat(repository.list()).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void twoServersThatFailSlowlyDoNotKeepAFileFromTheThird() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "v"));
+          admin(cluster).run(backUp("b"));
+          for (String name : List.of("server-1", "server-2")) {
+            cluster
+                .storageOf(name)
+                .inject(
+                    (call, path) -> {
+                      if (call != Faults.Call.COMMIT_FILE
+                          || !path.startsWith(StorageLayout.SORTED_FILES)) {
+                        return Faults.Fate.PROMPT;
+                      }
+                      cluster.sleep(Duration.ofSeconds(3));
+                      return new Faults.Fate.Refuse();
+                    });
+          }
+
+          admin(cluster).run(restore("b").withDeadline(Duration.ofSeconds(30)));
+
+          assertThat(cluster.client.table("r").get("row")).isPresent();
+        });
+  }
+
+  @Test
+  void onlyAFewBackupsToOnePlaceRunAtOnce() {
+    PlainCluster.run(
+        cluster -> {
+          var ids = new ArrayList<Long>();
+          for (int i = 0; i < 12; i++) {
+            cluster.create("t" + i, 1).write(RowChange.of("row").put("f", "q", "v"));
+            admin(cluster).run(OperationRequest.flushTable("t" + i));
+          }
+          var slow = new Faults.Fate.Succeed(Duration.ofSeconds(4), Duration.ZERO);
+          cluster.serverFaults = Faults.on(Faults.Call.OPEN_FILE, StorageLayout.SORTED_FILES, slow);
+          for (int i = 0; i < 12; i++) {
+            ids.add(admin(cluster).submit(createBackup("t" + i, "b" + i, where.toString())));
+          }
+          cluster.sleep(Duration.ofSeconds(2));
+
+          assertThat(where.resolve("backups").toFile().list()).hasSize(4);
+          assertThat(ids)
+              .allMatch(id -> admin(cluster).await(id).getState() == Operation.State.COMPLETED);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "BK14", failsWith = "[the split] expected: COMPLETED")
+  void anAlterThatWaitsForABackupHoldsUpNoSplit() {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster);
+          admin(cluster).submit(backUp("b").withCopyRate(SLOW));
+          cluster.sleep(Duration.ofSeconds(5));
+          admin(cluster)
+              .submit(OperationRequest.alterTable("t", List.of(Family.named("more")), List.of()));
+          long split =
+              admin(cluster)
+                  .submit(OperationRequest.splitShard("t", ByteString.copyFromUtf8("77")));
+          cluster.sleep(Duration.ofSeconds(60));
+
+          assertThat(admin(cluster).operation(split).getState())
+              .as("the split")
+              .isEqualTo(Operation.State.COMPLETED);
         });
   }
 

@@ -44,6 +44,7 @@ final class PlainCluster {
   Faults serverFaults = Faults.NONE;
   private final BalancerSettings balancer;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final Map<String, MemoryStorage> connections = new LinkedHashMap<>();
 
   interface Script {
     void run(PlainCluster cluster) throws Exception;
@@ -115,6 +116,7 @@ final class PlainCluster {
         () -> {
           MemoryStorage own = shared.connect(node);
           own.inject((call, path) -> serverFaults.fateOf(call, path));
+          connections.put(name, own);
           StorageServer.start(settings, node, node.network(), own);
         });
   }
@@ -125,6 +127,10 @@ final class PlainCluster {
 
   SimulatedNode node(String name) {
     return requireNonNull(nodes.get(name));
+  }
+
+  MemoryStorage storageOf(String server) {
+    return requireNonNull(connections.get(server));
   }
 
   RecordedMetrics metricsOf(String name) {

@@ -1,0 +1,13 @@
+# An alter that waits for a backup holds up its table's splits and moves
+
+Id: BK14 (N51, DR5). Status: open.
+
+Found by: an independent test of backups at `67bf8071`.
+
+**How it showed.** A family was added during a long backup. A later split stayed queued, and a drain was rolled back at its deadline.
+
+**Cause.** A backup holds its table for the whole copy, although only its snapshot needs it, and nobody may pass the alter that waits.
+
+**The cure that is not built** is to hold only the snapshot while copying. The engine cannot release a lock early.
+
+**Test.** `BackupTest.anAlterThatWaitsForABackupHoldsUpNoSplit` is expected to fail.

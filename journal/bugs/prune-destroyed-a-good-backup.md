@@ -1,0 +1,27 @@
+# A prune, a deletion or a late coordinator destroyed a good backup
+
+Id: BK6, BK7, BK12, PC7. Status: fixed.
+
+Found by: an independent test of backups at `67bf8071`, and one of procedures (PC7).
+
+**How it showed.** A backup that had been verified could no longer be restored, and no command had failed.
+
+| id | trigger | cause | fix |
+|---|---|---|---|
+| BK6 | A deposed coordinator woke, and stored a manifest that named files which had been pruned since | A manifest could be overwritten | Headers and manifests are stored only if absent, and a successor adopts a manifest that it finds |
+| PC7 | One header was missing for a while | Only headers counted as backups | A header, a manifest or an entry in the index each count, and only a deletion removes all three |
+| BK7 | The mount was away for milliseconds | A place that is away lists nothing | A prune lists the backups at least twice, and must see one of its candidates in between. A link that leads nowhere is an error |
+| BK12 | A folder of files was a link | Deleting a folder fails while it has files, but deleting a link succeeds | Links stay |
+
+A lead was cured with them. A late header beside a complete namesake made `prune` advise deleting that name, which deleted both. Such a header now holds up no prune.
+
+**Options.** A generation in the manifest's key would need no conditional write. But an older generation's manifest can complete the backup while its successor copies, and a prune then deletes the successor's files.
+A tombstone for each deleted backup is the plainest positive evidence, but older builds left none, so their leftovers could never be pruned. A record beside the files would vanish together with them when a mount goes,
+but would break scripts that count the files. A marker inside `backups/` is absent from older places.
+
+**What is left.** A place with neither `If-None-Match` nor hard links gets only a look before the write, so BK6's window remains there. To refuse such places would break backups that work today.
+A backup from before version 9 has no entry in the index, so it is unprotected while both its header and its manifest are missing.
+
+**Tests.** `RepositoryContract`, from `aManifestThatWasHeldUp…` to `aLateHeaderBeside…`, and `FolderRepositoryTest`, from `aFolderThatIsAway…` to `aLinkedFolder…`. All failed without the fix.
+
+**Cost.** One more small object for each backup, and a second listing wherever there was one. The `delete` of an older build leaves the entry, which is then listed as damaged.

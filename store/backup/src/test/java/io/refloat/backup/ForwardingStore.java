@@ -1,0 +1,43 @@
+package io.refloat.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** A real store, with a fault in whichever method a test overrides. */
+class ForwardingStore implements ObjectStore {
+  private final ObjectStore store;
+
+  ForwardingStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public Upload create(String key) throws IOException {
+    return store.create(key);
+  }
+
+  @Override
+  public InputStream open(String key) throws IOException {
+    return store.open(key);
+  }
+
+  @Override
+  public OptionalLong size(String key) throws IOException {
+    return store.size(key);
+  }
+
+  @Override
+  public Map<String, Long> list(String folder) throws IOException {
+    return store.list(folder);
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    store.delete(key);
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,146 @@
+package io.refloat.drill.simulated;
+
+import static io.refloat.client.OperationRequest.createBackup;
+import static io.refloat.client.OperationRequest.restoreBackup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.storage.memory.Faults;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What backups and restores may take of a cluster's memory, disks and time. */
+class BackupLimitsTest {
+  @TempDir Path where;
+
+  @Test
+  void aServerCopiesFewFilesAtOnceHoweverManyOperationsAskIt() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 240, 100);
+          List<String> places =
+              IntStream.range(0, 12).mapToObj(it -> where.resolve("p" + it).toString()).toList();
+          places.forEach(place -> admin.run(createBackup("t", "b", place)));
+          var now = new AtomicInteger();
+          var most = new AtomicInteger();
+          cluster.serverFaults =
+              (call, name) -> {
+                if (call == Faults.Call.COMMIT_FILE
+                    && name.startsWith(StorageLayout.SORTED_FILES)) {
+                  most.accumulateAndGet(now.incrementAndGet(), Math::max);
+                  cluster.sleep(Duration.ofSeconds(1));
+                  now.decrementAndGet();
+                }
+                return Faults.Fate.PROMPT;
+              };
+
+          List<Long> restores =
+              places.stream()
+                  .map(it -> admin.submit(restoreBackup("b", it, "r" + places.indexOf(it))))
+                  .toList();
+
+          assertThat(restores)
+              .allMatch(id -> admin.await(id).getState() == Operation.State.COMPLETED);
+          assertThat(most.get()).isBetween(3 * 4, 3 * 8);
+        });
+  }
+
+  @Test
+  void aSlowBackupDoesNotSetARestoresPaceAndEndsOnceItIsCancelled() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 3, 90, 100_000);
+          admin.run(backUp());
+          Path other = where.resolve("other");
+          long slow =
+              admin.submit(createBackup("t", "slow", other.toString()).withCopyRate(16 << 10));
+          cluster.sleep(Duration.ofSeconds(2));
+
+          long start = cluster.simulation.driver().nanos();
+          admin.run(restore());
+          assertThat(cluster.simulation.driver().since(start)).isLessThan(Duration.ofSeconds(3));
+
+          assertThat(admin.cancel(slow)).isTrue();
+          cluster.sleep(Duration.ofMinutes(5));
+          assertThat(other.resolve("files").toFile().listFiles())
+              .allSatisfy(folder -> assertThat(folder).isEmptyDirectory());
+        });
+  }
+
+  @Test
+  void aRestoreThatCannotFitIsRefusedBeforeItCopiesAnything() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 120, 100_000);
+          admin.run(backUp());
+          cluster.storage.setCapacity(100 << 20);
+          cluster.storage.leaveFree(30 << 20);
+          var copied = new AtomicInteger();
+          cluster.serverFaults =
+              (call, name) -> {
+                if (call == Faults.Call.COMMIT_FILE
+                    && name.startsWith(StorageLayout.SORTED_FILES)) {
+                  copied.incrementAndGet();
+                }
+                return Faults.Fate.PROMPT;
+              };
+
+          assertThatThrownBy(() -> admin.run(restore())).hasMessageContaining("room");
+          assertThat(copied).hasValue(0);
+        });
+  }
+
+  @Test
+  void aRestoreStopsWhenStorageFillsUpAndGivesItsFilesBackAtOnce() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 240, 1_000);
+          admin.run(backUp());
+          var before = cluster.storage.list(StorageLayout.SORTED_FILES, "", 1_000);
+          long id = admin.submit(restore().withCopyRate(2 << 10));
+          cluster.await(
+              "it copies", () -> admin.operation(id).getDescription().contains("% copied"));
+
+          cluster.storage.setCapacity(100 << 20);
+          cluster.storage.leaveFree(20 << 20);
+
+          assertThat(admin.await(id).toString()).contains("ROLLED_BACK", "storage is full");
+          cluster.sleep(Duration.ofSeconds(10));
+          assertThat(cluster.storage.list(StorageLayout.SORTED_FILES, "", 1_000)).isEqualTo(before);
+        });
+  }
+
+  private static Admin fill(PlainCluster cluster, String name, int shards, int rows, int bytes) {
+    Table table = cluster.create(name, shards);
+    var random = new Random(1);
+    var value = new byte[bytes];
+    for (long row = 0; row < rows; row++) {
+      random.nextBytes(value);
+      table.write(
+          RowChange.of("%08x".formatted((row << 32) / rows))
+              .put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+    }
+    return cluster.client.admin();
+  }
+
+  private OperationRequest backUp() {
+    return createBackup("t", "b", where.toString());
+  }
+
+  private OperationRequest restore() {
+    return restoreBackup("b", where.toString(), "r");
+  }
+}
