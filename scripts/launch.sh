@@ -5,9 +5,9 @@
 # $add_on_builder may name a program that makes the folder's lib-hdfs, or the like, when that is needed.
 launch() {
   local folder=$1 class_path=$2 terminal=false buffers=
-  # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
-  # It also falls back to that if any part of the locale is not installed, of which `locale` complains in words.
-  case $(locale charmap 2>&1) in '' | *' '* | ANSI_X3.4* | *ASCII) export LC_ALL=C.UTF-8 ;; esac
+  # Keys are printed in UTF-8, and Java reads arguments in the locale's encoding. It falls back to
+  # ASCII if any part of the locale is not installed, of which `locale` complains in words.
+  [[ $(locale charmap 2>&1) == UTF-8 ]] || export LC_ALL=C.UTF-8
   [[ -t 2 ]] && terminal=true
   # Only the commands that run or list the drills load them.
   case ${3:-} in demo | drill | bench | completion | -* | '') class_path+=":$folder/lib/drill/*" ;; esac

@@ -255,3 +255,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed |
 | BK1, BK2, BK4 (DR2), BK10, BK13, PC13, N41 | [Backups and restores took all the memory, room and time that they liked](backups-and-restores-had-no-bounds.md) | fixed |
 | BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |
+| OP4, OP5, OP6 | [After an empty variable, or in another locale, a command deleted the wrong thing](empty-variable-or-locale-deleted-the-wrong-thing.md) | fixed |
+| OP7 (N20) | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |

@@ -341,6 +341,9 @@ public final class OperationRequest {
    * after that has ended. Another request with that token is refused. By default each gets its own.
    */
   public OperationRequest withToken(String token) {
+    if (token.isEmpty()) {
+      throw RefloatException.invalid("the token is empty, so it would not make a repeat safe");
+    }
     return new OperationRequest(message.toBuilder().setToken(token));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +16,13 @@ class LauncherTest {
   /** The shell makes the bytes, and the complaint about them shows how they were decoded. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"LANG=C", "LANG=xx_XX.UTF-8", "LC_ALL=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX"})
+      strings = {
+        "LANG=C",
+        "LANG=xx_XX.UTF-8",
+        "LC_ALL=xx_XX.UTF-8",
+        "LANG=C.UTF-8 LC_TIME=xx_XX",
+        "CHARMAP=ISO-8859-1"
+      })
   void anArgumentBeyondAsciiArrivesAsItWasGivenWhateverTheLocale(String locale) throws Exception {
     String script =
         """
@@ -24,6 +31,7 @@ class LauncherTest {
         source $root/scripts/launch.sh
         unset ${!LC_@} LANG
         export $1
+        [[ -z ${CHARMAP:-} ]] || locale() { echo "$CHARMAP"; } # few machines have such a locale
         launch "$2" "$3" status "$(printf 'Ren\\303\\251')" --json
         """;
     String classPath = System.getProperty("java.class.path");
@@ -32,5 +40,21 @@ class LauncherTest {
     Process command = shell.redirectErrorStream(true).start();
 
     assertThat(new String(command.getInputStream().readAllBytes(), UTF_8)).contains("'René'");
+  }
+
+  @Test
+  void anEmptyVariableNamesNoCluster() throws Exception {
+    var java =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "table",
+            "list");
+    java.environment().put("REFLOAT_CLUSTER", "");
+    Process command = java.directory(folder.toFile()).redirectErrorStream(true).start();
+
+    assertThat(command.inputReader(UTF_8).readAllAsString()).contains("REFLOAT_CLUSTER is empty");
   }
 }

@@ -74,13 +74,29 @@ public final class ExportCommand extends ClientCommand {
     Runtime.getRuntime().addShutdownHook(ifInterrupted);
     long cells;
     try {
-      cells = exportAll(client.table(clone), admin.shards(clone));
+      cells =
+          exportAll(client.table(clone), admin.shards(clone), Files.createDirectory(unfinished()));
     } finally {
       Runtime.getRuntime().removeShutdownHook(ifInterrupted);
       admin.run(drop);
     }
-    Files.createFile(folder.resolve("_SUCCESS"));
+    publishParts();
     output().result(Map.of("cells", cells), () -> "Exported " + cells + " cell(s).");
+  }
+
+  /** Keeps the parts of an export that fails, or is killed, from being taken for all. */
+  private Path unfinished() {
+    return folder.resolve("_temporary");
+  }
+
+  private void publishParts() throws IOException {
+    try (Stream<Path> parts = Files.list(unfinished())) {
+      for (Path part : parts.toList()) {
+        Files.move(part, folder.resolve(part.getFileName()));
+      }
+    }
+    Files.delete(unfinished());
+    Files.createFile(folder.resolve("_SUCCESS"));
   }
 
   private void requireEmptyFolder() throws IOException {
@@ -91,13 +107,13 @@ public final class ExportCommand extends ClientCommand {
     }
   }
 
-  private long exportAll(Table table, List<ShardInfo> shards) throws InterruptedException {
+  private long exportAll(Table table, List<ShardInfo> shards, Path to) throws InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(jobs);
     try {
       var parts = new ExecutorCompletionService<Long>(threads);
       for (int i = 0; i < shards.size(); i++) {
         Scan scan = Scan.range(shards.get(i).start(), shards.get(i).end());
-        Path file = folder.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
+        Path file = to.resolve(String.format(Locale.ROOT, "part-%07d.tsv", i));
         var _ = parts.submit(() -> export(table, scan, file));
       }
       long cells = 0;

@@ -111,36 +111,48 @@ final class Reading {
     return keysOnly ? cells.keysOnly() : cells;
   }
 
-  /** Prints cells as they come, and returns how many there were. */
+  /**
+   * Prints cells as they come, and returns how many there were. Only a success ends the array, or
+   * the last line.
+   */
   long print(Table table, Scan scan, Output output) {
     long count = 0;
     var lines = new TsvPrinter(versions != null);
-    boolean asTsv = tsv && !keysOnly && !output.json();
-    try {
-      for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells()))) {
-        String key = escape(row.key());
-        PrintStream out = output.stream();
-        for (Cell cell : row.cells()) {
-          if (asTsv) {
-            lines.print(key, cell, out);
-          } else {
-            print(key, cell, count == 0, output);
-          }
-          if (++count % CELLS_BETWEEN_CHECKS == 0 && out.checkError()) {
-            throw new CommandFailure(
-                "cannot write the output: its disk is full, or its reader has left");
-          }
+    boolean asTsv = isTsv(output);
+    for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells()))) {
+      String key = escape(row.key());
+      PrintStream out = output.stream();
+      for (Cell cell : row.cells()) {
+        if (asTsv) {
+          lines.print(key, cell, out);
+        } else {
+          print(key, cell, count == 0, output);
         }
-      }
-    } finally {
-      if (output.json() && count > 0) {
-        output.stream().println("\n]");
+        if (++count % CELLS_BETWEEN_CHECKS == 0 && out.checkError()) {
+          throw new CommandFailure(
+              "cannot write the output: its disk is full, or its reader has left");
+        }
       }
     }
     if (count == 0) {
       output.result(List.of(), () -> "");
+    } else if (output.json()) {
+      output.stream().println("\n]");
+    } else if (asTsv) {
+      output.stream().println();
     }
     return count;
+  }
+
+  /** Ends the output with a line that {@code import} refuses, also if there was no row. */
+  void markFailed(Output output) {
+    if (isTsv(output)) {
+      output.stream().print("\n(cut off) ");
+    }
+  }
+
+  private boolean isTsv(Output output) {
+    return tsv && !keysOnly && !output.json();
   }
 
   private void print(String key, Cell cell, boolean isFirst, Output output) {

@@ -76,6 +76,11 @@ public final class ScanCommand extends ClientCommand {
     reading.print(client.table(table), (reverse ? scan.inReverse() : scan).limit(limit), output());
   }
 
+  @Override
+  protected void failed() {
+    reading.markFailed(output());
+  }
+
   private Keys keys() {
     Keys keys = keyRegex == null ? Keys.ALL : Keys.ALL.matching(Regex.anywhere(keyRegex));
     for (String mask : keyMasks) {

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Prints the lines that {@link CellLines} reads. An export has billions, so none becomes a string.
+ * Each line's newline is written with the next line, so that the output of a process that is killed
+ * does not look whole. The caller ends the last.
  */
 final class TsvPrinter {
   /** For the separators, and a timestamp with its marks. */
@@ -17,10 +19,11 @@ final class TsvPrinter {
   /** Without them, an import would take the versions of a cell for one. */
   private final boolean withTimestamps;
 
-  /** Begins with {@code headBytes} of the last cell's key and family. */
+  /** Begins with {@code headBytes} of a newline and the last cell's key and family. */
   private ByteBuffer line = ByteBuffer.allocate(0);
 
   private int headBytes;
+  private boolean isFirst = true;
   private String key = "";
   private String family = "";
 
@@ -45,14 +48,15 @@ final class TsvPrinter {
           ("\t@" + cell.timestampMicros() + (cell.picked() ? CellLines.PICKED : ""))
               .getBytes(UTF_8));
     }
-    line.put((byte) '\n');
-    out.write(line.array(), 0, line.position());
+    int from = isFirst ? 1 : 0;
+    isFirst = false;
+    out.write(line.array(), from, line.position() - from);
   }
 
   private void beginLines(String newKey, String newFamily, int rest) {
     key = newKey;
     family = newFamily;
-    byte[] head = (key + "\t" + family + ":").getBytes(UTF_8);
+    byte[] head = ("\n" + key + "\t" + family + ":").getBytes(UTF_8);
     headBytes = head.length;
     line = headBytes + rest > line.capacity() ? ByteBuffer.allocate(headBytes + rest) : line;
     line.put(0, head);

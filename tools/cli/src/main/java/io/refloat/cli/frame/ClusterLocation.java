@@ -17,7 +17,7 @@ public sealed interface ClusterLocation {
     if (ADDRESSES.matcher(text).matches()) {
       return new Remote(ClusterAddress.parse(text));
     }
-    return new Local(Path.of(text.isEmpty() ? ".refloat" : text));
+    return new Local(Path.of(text));
   }
 
   /** Where a client finds the cluster, and which it must be. */

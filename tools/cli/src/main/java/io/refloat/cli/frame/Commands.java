@@ -5,6 +5,7 @@ import io.refloat.protocol.Address;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -48,7 +49,7 @@ public final class Commands {
     for (int i = 0; i < arguments.length; i++) {
       if (arguments[i].indexOf(UNDECODABLE) >= 0) {
         return refuse(
-            "argument %d is not valid text in this locale; use UTF-8 and a locale that is installed, or \\xNN in a key or in 'refloat import' for any bytes"
+            "argument %d is not valid text; use UTF-8, or \\xNN in a key or in 'refloat import' for any bytes"
                 .formatted(i + 1),
             arguments);
       }
@@ -90,6 +91,7 @@ public final class Commands {
     styleHelp(parser);
     return parser
         .registerConverter(Address.class, converter(Address::parse))
+        .registerConverter(Path.class, converter(Commands::path))
         .registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(StorageKind.class, converter(StorageKind::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -153,6 +155,14 @@ public final class Commands {
       return failure.toString();
     }
     return message;
+  }
+
+  /** A script's unset variable must not stand for the working folder. */
+  private static Path path(String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("the path is empty");
+    }
+    return Path.of(text);
   }
 
   private static <T> ITypeConverter<T> converter(Function<String, T> parser) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.text.TextLines;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Any bytes as one line of text without tabs. UTF-8 stands for itself, but for {@code \\}, {@code
@@ -17,6 +18,10 @@ public final class Escapes {
   public static final int MOST_BYTES_PER_BYTE = 4;
 
   private static final String ESCAPED_MARK = "\\xef\\xbb\\xbf";
+
+  /** The byte order mark, and the replacement character, which no argument may have. */
+  private static final List<ByteString> SPELT_OUT =
+      List.of(ByteString.fromHex("efbbbf"), ByteString.fromHex("efbfbd"));
 
   private Escapes() {}
 
@@ -56,14 +61,11 @@ public final class Escapes {
     }
   }
 
-  /**
-   * The length of the control character or byte order mark that begins there in valid UTF-8, or 0.
-   */
+  /** The length of the character to be spelt out that begins there in valid UTF-8, or 0. */
   private static int invisibleBytesAt(ByteString text, int at) {
     return switch (text.byteAt(at)) {
       case (byte) 0xc2 -> Character.isISOControl(text.byteAt(at + 1) & 0xff) ? 2 : 0;
-      case (byte) 0xef ->
-          text.byteAt(at + 1) == (byte) 0xbb && text.byteAt(at + 2) == (byte) 0xbf ? 3 : 0;
+      case (byte) 0xef -> SPELT_OUT.contains(text.substring(at, at + 3)) ? 3 : 0;
       default -> text.byteAt(at) >= 0 && Character.isISOControl(text.byteAt(at)) ? 1 : 0;
     };
   }

@@ -14,10 +14,15 @@ import picocli.CommandLine.Spec;
  * gives an example as its {@code footer}, one to a line.
  */
 public abstract class Subcommand implements Callable<Integer> {
+  private static final String VARIABLE = "REFLOAT_CLUSTER";
+
   @Spec private CommandSpec spec;
 
   /** Does the work. The message of an exception is the one line that the user sees. */
   protected abstract void run() throws Exception;
+
+  /** Called if {@link #run} has failed, before the reason is printed. */
+  protected void failed() {}
 
   /** Where everything is printed. */
   protected final Output output() {
@@ -26,8 +31,16 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** The cluster that the user named. */
   protected final ClusterLocation cluster() {
-    String fromEnvironment = System.getenv().getOrDefault("REFLOAT_CLUSTER", "");
-    return ClusterLocation.parse(Objects.requireNonNullElse(shared().cluster, fromEnvironment));
+    if (clusterText().isEmpty()) {
+      String source = clusterIsOnCommandLine() ? "--cluster" : VARIABLE;
+      throw new CommandFailure(source + " is empty; give a folder or addresses, or leave it out");
+    }
+    return ClusterLocation.parse(clusterText());
+  }
+
+  private String clusterText() {
+    return Objects.requireNonNullElse(
+        shared().cluster, System.getenv().getOrDefault(VARIABLE, ".refloat"));
   }
 
   /** Whether the user named the cluster in this very command. */
@@ -42,7 +55,9 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** The folder to use without that option, or nothing for no TLS. */
   protected Optional<Path> usualCredentials() {
-    return cluster().credentials(AccessRole.ADMIN);
+    return clusterText().isEmpty()
+        ? ProcessCredentials.folder()
+        : cluster().credentials(AccessRole.ADMIN);
   }
 
   /** To end the news that nobody answers, which is all that a node tells a stranger. */
@@ -59,6 +74,9 @@ public abstract class Subcommand implements Callable<Integer> {
     ProcessCredentials.use(givenCredentials().or(this::usualCredentials));
     try {
       run();
+    } catch (Exception e) {
+      failed();
+      throw e;
     } finally {
       ProcessCredentials.use(before);
     }

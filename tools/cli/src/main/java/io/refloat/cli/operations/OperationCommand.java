@@ -30,7 +30,7 @@ abstract class OperationCommand extends ClientCommand {
       paramLabel = "TEXT",
       order = 903,
       description = "Makes it safe to repeat the command: one token is one operation.")
-  private String token = "";
+  private @Nullable String token;
 
   abstract OperationRequest request(Admin admin) throws IOException;
 
@@ -45,7 +45,8 @@ abstract class OperationCommand extends ClientCommand {
   @Override
   protected final void run(RefloatClient client) throws IOException {
     OperationRequest request =
-        request(client.admin()).withToken(token).withSubmitter(System.getProperty("user.name", ""));
+        request(client.admin()).withSubmitter(System.getProperty("user.name", ""));
+    request = token == null ? request : request.withToken(token);
     long id = client.admin().submit(deadline == null ? request : request.withDeadline(deadline));
     if (noWait) {
       output().result(Map.of("id", id), () -> Long.toString(id));

@@ -697,6 +697,66 @@ class StoreCommandsTest {
     succeed("snapshot delete to-export --yes");
   }
 
+  @Test
+  void anEmptyVariableIsRefusedWhereItWouldMeanSomethingElse() {
+    succeed("table create spared --family m");
+    succeed("put spared row m:q v");
+
+    fail("table truncate spared --yes --purge --token=", "token is empty");
+    fail("snapshot export none --to=", "empty");
+    assertThat(Invocation.inProcess("table", "drop", "spared", "--yes", "--cluster", "").err())
+        .contains("--cluster is empty");
+    assertThat(Invocation.inProcess("machine", "down", "--dir", "").err())
+        .contains("path is empty");
+
+    assertThat(succeed("scan spared --tsv").out()).isEqualTo("row\tm:q\tv\n");
+  }
+
+  @Test
+  void whatAFailedScanHasPrintedDoesNotPassForWhole() {
+    succeed("table create half --family m");
+    Invocation midway = scanOfATableThatIsDropped("--tsv");
+    Invocation atOnce = refloat("scan no-such-table --tsv");
+
+    for (String how : List.of("half", "half --bulk")) {
+      assertThat(importInto(how, midway.out()).err()).contains("cut off");
+      assertThat(importInto(how, atOnce.out()).err()).contains("cut off");
+    }
+    assertThat(succeed("scan half --tsv").out()).isEmpty();
+    assertThatThrownBy(scanOfATableThatIsDropped("--json")::json).isInstanceOf(IOException.class);
+  }
+
+  private static Invocation scanOfATableThatIsDropped(String form) {
+    succeed("table create going --family m --shards 8");
+    importInto("going", "0\tm:q\tfirst\n4\tm:q\tv\n8\tm:q\tv\nf\tm:q\tv\n");
+    Invocation scan =
+        Invocation.interruptedBy(
+            () -> succeed("table drop going --yes --purge"),
+            "scan",
+            "going",
+            form,
+            "--cluster=" + folder);
+    assertThat(scan.exitCode()).isNotZero();
+    assertThat(scan.out()).contains("first");
+    return scan;
+  }
+
+  @Test
+  void aFailedExportLeavesNoPartThatLooksWhole(@TempDir Path to) {
+    succeed("table create lopsided --family m --shards 2");
+    succeed("put lopsided 0 m:q v");
+    for (int i = 0; i < 36; i++) { // a row too large to be read at one instant
+      importInto("lopsided", "f\tm:" + i + "\t" + "v".repeat(8 << 20) + "\n");
+    }
+    succeed("snapshot create lopsided of-lopsided");
+
+    fail("snapshot export of-lopsided --jobs 1 --to " + to, "not whole");
+
+    assertThat(to).isDirectoryNotContaining("glob:**.tsv");
+    succeed("snapshot delete of-lopsided --yes");
+    succeed("table drop lopsided --yes --purge");
+  }
+
   private static Invocation importInto(String table, String lines) {
     return importInto(table, lines.getBytes(UTF_8));
   }

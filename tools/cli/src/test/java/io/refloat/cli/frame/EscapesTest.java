@@ -32,6 +32,12 @@ class EscapesTest {
   }
 
   @Test
+  void theReplacementCharacterIsSpeltOutSinceNoArgumentMayHaveIt() {
+    assertThat(Escapes.escape(ByteString.copyFromUtf8(Character.toString(0xFFFD))))
+        .isEqualTo("\\xef\\xbf\\xbd");
+  }
+
+  @Test
   void controlCharactersBeyondAsciiDoNotReachTheTerminal() {
     assertThat(Escapes.escape(ByteString.copyFromUtf8("é\u0080\u009b2J\u009f")))
         .isEqualTo("é\\xc2\\x80\\xc2\\x9b2J\\xc2\\x9f");
