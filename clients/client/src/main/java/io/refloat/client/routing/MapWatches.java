@@ -146,6 +146,8 @@ final class MapWatches {
               (reply, failure) -> {
                 if (reply == null) {
                   failed(Objects.requireNonNull(failure));
+                } else if (reply.getForgotten() && request.getOpens()) {
+                  turnedDown();
                 } else if (copies.get() > 1) {
                   start(end());
                 } else {
@@ -208,13 +210,17 @@ final class MapWatches {
       }
     }
 
-    /** An older coordinator knows no sessions, and a full one has no room. Lone calls tell more. */
     private void failed(Throwable failure) {
       Status.Code code = Status.fromThrowable(failure).getCode();
       if (code == Status.Code.DEADLINE_EXCEEDED || code == Status.Code.CANCELLED) {
         end().forEach(it -> it.reply().completeExceptionally(failure));
-        return;
+      } else {
+        turnedDown();
       }
+    }
+
+    /** An older coordinator knows no sessions, and a full one has no room. Lone calls tell more. */
+    private void turnedDown() {
       synchronized (MapWatches.this) {
         sessionsFromNanos = environment.nanos() + WITHOUT_SESSIONS.toNanos();
       }

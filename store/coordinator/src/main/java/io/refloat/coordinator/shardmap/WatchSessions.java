@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.Status;
 import io.refloat.environment.Environment;
-import io.refloat.protocol.Network;
+import io.refloat.procedure.NotActiveException;
+import io.refloat.procedure.OverloadedException;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsReply;
@@ -73,13 +74,10 @@ public final class WatchSessions {
     return WatchMapsReply.newBuilder().setForgotten(true).build();
   }
 
+  /** All do but the engine's own, after which each watch would only fail again by itself. */
   private static boolean concernsOneTable(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    Status.Code code = Status.fromThrowable(failure).getCode();
-    return cause instanceof IllegalArgumentException
-        || code == Status.Code.INVALID_ARGUMENT
-        || code == Status.Code.RESOURCE_EXHAUSTED
-        || code == Status.Code.NOT_FOUND;
+    return !(cause instanceof NotActiveException || cause instanceof OverloadedException);
   }
 
   private final class Session {
@@ -110,7 +108,8 @@ public final class WatchSessions {
         }
         watches.incrementAndGet();
       }
-      Network.withoutThrowing(() -> source.watch(request, until))
+      completedFuture(request)
+          .thenCompose(it -> source.watch(it, until))
           .whenComplete(
               (reply, failure) -> {
                 if (failure == null || concernsOneTable(failure)) {

@@ -100,6 +100,40 @@ class ManyTablesTest {
   }
 
   @Test
+  void norDoesANameThatNoTableCanHave() {
+    PlainCluster.run(
+        cluster -> {
+          var user = new User(cluster, true);
+          for (String name : List.of("ns:other", "a b", "-", "n".repeat(129))) {
+            long asked = user.node.nanos();
+
+            assertThatThrownBy(() -> user.client.table(name).get("r"))
+                .hasMessageContaining("there is no table");
+
+            assertThat(user.node.since(asked)).isLessThan(Duration.ofMillis(200));
+            user.followsAMove();
+          }
+          cluster.sleep(ofSeconds(5));
+          user.calls = 0;
+          cluster.sleep(ofSeconds(6));
+          assertThat(user.calls).as("its session goes on").isLessThan(5);
+        });
+  }
+
+  /** As a coordinator of cluster version 8 does, if one of the names is invalid. */
+  @Test
+  void aCoordinatorThatForgetsEachSessionAtOnceIsAskedTableByTable() {
+    PlainCluster.run(
+        cluster -> {
+          var user = new User(cluster, true);
+          user.isAlwaysForgotten = true;
+          cluster.sleep(ofSeconds(4));
+
+          user.followsAMove();
+        });
+  }
+
+  @Test
   void aCoordinatorThatKnowsNoSessionsIsAskedTableByTable() {
     PlainCluster.run(cluster -> new User(cluster, false).followsAMove());
   }
@@ -109,6 +143,7 @@ class ManyTablesTest {
     final RefloatClient client;
     int calls;
     boolean losesNextNews;
+    boolean isAlwaysForgotten;
     private final PlainCluster cluster;
 
     User(PlainCluster cluster, boolean hasSessions) {
@@ -150,7 +185,11 @@ class ManyTablesTest {
       assertThat(node.since(moved)).isLessThan(Duration.ofMillis(200));
     }
 
+    @SuppressWarnings("unchecked")
     private <R> R unlessLost(R reply) {
+      if (isAlwaysForgotten && reply instanceof WatchMapsReply) {
+        return (R) WatchMapsReply.newBuilder().setForgotten(true).build();
+      }
       if (losesNextNews && reply instanceof WatchMapsReply news && news.getAnswersCount() > 0) {
         losesNextNews = false;
         throw Status.UNAVAILABLE.asRuntimeException();
