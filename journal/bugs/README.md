@@ -257,3 +257,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |
 | OP4, OP5, OP6 | [After an empty variable, or in another locale, a command deleted the wrong thing](empty-variable-or-locale-deleted-the-wrong-thing.md) | fixed |
 | OP7 (N20) | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
+| UP1, UP2 | [One invalid name froze all of a client's maps](an-invalid-name-froze-every-map.md) | fixed |
+| GU1 | [A reader's false clock readings deleted cells](false-clock-readings-deleted-cells.md) | fixed |
+| GU2 | [A writer vouched for a wrong wall clock](a-writer-vouched-for-a-wrong-wall-clock.md) | fixed |

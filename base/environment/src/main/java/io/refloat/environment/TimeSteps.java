@@ -29,6 +29,9 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
 
   private static final int MOST_LINES = 32;
 
+  /** No cell is old by such a line, and no sum with it overflows. */
+  private static final long LOWEST_SHIFT = -(1L << 61);
+
   /** A server may hear of a merger this much later, and still see no cell come back. */
   private static final long HEARD_WITHIN_MICROS = Duration.ofMinutes(1).toNanos() / 1_000;
 
@@ -51,7 +54,9 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
     long since = rememberedSince(running, maxAgeMicros);
     for (Line line : former) {
       if (line.leftMicros() > since) {
-        return Math.max(micros - shiftMicros + line.shiftMicros(), 0) - maxAgeMicros;
+        // A line that cluster version 8 stored may have wrapped round.
+        long shift = Math.max(Math.min(line.shiftMicros(), shiftMicros), LOWEST_SHIFT);
+        return Math.max(micros - shiftMicros + shift, 0) - maxAgeMicros;
       }
     }
     return micros - maxAgeMicros;
@@ -71,13 +76,14 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
    * were, and every cell that has been stamped becomes younger by the gain.
    */
   public TimeSteps afterGain(long gainMicros) {
+    long gain = Math.min(Math.max(gainMicros, 0), -LOWEST_SHIFT);
     var lines = new ArrayList<>(former);
     lines.add(new Line(shiftMicros, Line.NOT_LEFT));
     lines.replaceAll(
         line ->
             new Line(
-                line.shiftMicros() - gainMicros,
-                Math.min(line.leftMicros(), Line.NOT_LEFT - gainMicros) + gainMicros));
+                Math.max(line.shiftMicros(), LOWEST_SHIFT + gain) - gain,
+                Math.min(line.leftMicros(), Line.NOT_LEFT - gain) + gain));
     return new TimeSteps(count + 1, shiftMicros, lines);
   }
 

@@ -65,4 +65,21 @@ class TimeStepsTest {
     assertThat(completed.oldestKept(START + 131 * MINUTE, age)).isEqualTo(START + 121 * MINUTE);
     assertThat(underWay.oldestKept(START + 131 * MINUTE, age)).isEqualTo(START + MINUTE);
   }
+
+  @Test
+  void noGainsMakeACellOlderHoweverLargeTheyAre() {
+    TimeSteps steps = TimeSteps.NONE;
+    for (long gain : List.of(Long.MAX_VALUE, Long.MAX_VALUE - START, -START, Long.MIN_VALUE)) {
+      steps = steps.afterGain(gain);
+
+      assertThat(steps.oldestKept(START, MINUTE)).isLessThanOrEqualTo(START - MINUTE);
+    }
+  }
+
+  @Test
+  void norDoesAStoredLineThatLiesAboveThePresentOne() {
+    var steps = new TimeSteps(2, 0, List.of(new TimeSteps.Line(START, TimeSteps.Line.NOT_LEFT)));
+
+    assertThat(steps.oldestKept(START, MINUTE)).isEqualTo(START - MINUTE);
+  }
 }

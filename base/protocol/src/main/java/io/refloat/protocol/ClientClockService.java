@@ -6,6 +6,8 @@ import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.ClockGain;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.clock.NodeReading;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
@@ -13,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Compares a server's or coordinator's clock with those of clients, while it is alone. */
 public record ClientClockService(AnchoredClock clock, Environment environment, Timeouts timeouts) {
+  /** A slow clock keeps cells from expiring, which only a writer could do anyway. */
+  public static boolean heedsCaller() {
+    return AccessControl.callerHas(AccessRole.READ_WRITE);
+  }
+
   /** Holds the call by this clock, so that a fast one is compared the more often. */
   public CompletableFuture<NodeReading> compare(CompareRequest request) {
     if (!clock.isAlone()) {
@@ -26,6 +33,10 @@ public record ClientClockService(AnchoredClock clock, Environment environment, T
     boolean isElsewhere =
         request.getMachine() == 0 || request.getMachine() != environment.machine();
     var reply = new CompletableFuture<NodeReading>();
+    if (!heedsCaller()) {
+      environment.after(timeouts.clockSkew(), () -> reply.complete(read()));
+      return reply;
+    }
     if (isElsewhere && reading.isEmpty() && request.getWallMicros() != 0) {
       var wall = new ClockGain.Source(ClockGain.Source.Kind.WALL_OF_MACHINE, request.getMachine());
       clock.gain().compareInPassing(wall, request.getWallMicros(), true);

@@ -59,8 +59,7 @@ final class KnownCoordinators {
    * console sends a browser to these addresses.
    */
   void askedBy(LocateRequest request) {
-    if (request.hasStandby()
-        && AccessControl.caller().map(it -> it.role() == AccessRole.NODE).orElse(true)) {
+    if (request.hasStandby() && AccessControl.callerHas(AccessRole.NODE)) {
       if (request.getStandby().getSerializedSize() > MOST_IDENTITY_BYTES) {
         throw new IllegalArgumentException(
             "a coordinator's name, rack and address have at most "

@@ -216,6 +216,7 @@ public final class AnchoredClock {
     for (ClockReading reading : readings) {
       if (!reading.machine().equals(machine)) {
         secondedAt = judged.monotonic();
+        gain.seconded();
       }
       if (voiceOf(reading)
           .filter(it -> !it.time().isNear(decided, limits.agreement()))

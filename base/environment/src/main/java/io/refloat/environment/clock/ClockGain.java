@@ -33,6 +33,9 @@ public final class ClockGain {
    */
   private static final int MOST_BORNE_OUT = 8;
 
+  /** Tens of thousands of years. No difference of two such clocks overflows. */
+  private static final Bounds POSSIBLE_CLOCKS = new Bounds(-(1L << 60), 1L << 60);
+
   /** A clock that requests show in passing, with no reading brought back. */
   public record Source(Kind kind, long id) {
     /** What the id names, and which of its clocks this is. */
@@ -62,6 +65,9 @@ public final class ClockGain {
   /** All that has been taken off ages, whoever found it. */
   private long counted;
 
+  /** {@link #elapsed} less {@link #counted} when another machine last had a say. */
+  private long undisputed;
+
   ClockGain(LocalClock local, ClockLimits limits) {
     this.local = local;
     this.limits = limits;
@@ -71,6 +77,11 @@ public final class ClockGain {
   /** The gain that no step has made up for. Read it before the steps that it is to go with. */
   public long unrecorded() {
     return unrecorded;
+  }
+
+  /** Another machine has checked the running time, so no client can dispute what has passed. */
+  synchronized void seconded() {
+    undisputed = elapsed - counted;
   }
 
   /** A reading for a client to bring back. */
@@ -85,10 +96,13 @@ public final class ClockGain {
    * @return after how many microseconds that client is to get its next reading
    */
   public synchronized long compare(long id, long clientMicros, OptionalLong reading) {
+    if (!isPossible(clientMicros)) {
+      throw new IllegalArgumentException("no clock shows " + clientMicros + " microseconds");
+    }
     look();
     inPassing.remove(new Source(Source.Kind.CLIENT_AT_SENDING, id));
     Client client = hear(clients, id, clientMicros, limits.settling());
-    client.compare(clientMicros, Math.min(reading.orElse(0), elapsed), false);
+    client.compare(clientMicros, new Bounds(0, elapsed).nearestTo(reading.orElse(0)), false);
     long periods = client.comparisonsLeft > 0 ? 1 : 1 + clients.size() / CLIENTS_PER_PERIOD;
     return Math.min(periods * limits.period(), limits.skew());
   }
@@ -101,7 +115,7 @@ public final class ClockGain {
    */
   public synchronized boolean compareInPassing(Source source, long micros, boolean isAlone) {
     boolean isWall = source.kind() == Source.Kind.WALL_OF_MACHINE;
-    if (!isWall && clients.containsKey(source.id())) {
+    if (!isPossible(micros) || (!isWall && clients.containsKey(source.id()))) {
       return false;
     }
     look();
@@ -120,6 +134,10 @@ public final class ClockGain {
     client.mayHaveBeenDelay = known == null ? 0 : known.mayHaveBeenDelay;
     client.compare(micros, elapsed - limits.period(), true);
     return known == null;
+  }
+
+  private static boolean isPossible(long micros) {
+    return POSSIBLE_CLOCKS.nearestTo(micros) == micros;
   }
 
   private <K> Client hear(Map<K, Client> among, K id, long micros, long longestSilence) {
@@ -143,6 +161,7 @@ public final class ClockGain {
     long madeUp =
         Math.max(-ran, 0) + Math.max(looked.steps().lowestShift() - now.steps().lowestShift(), 0);
     counted += Math.max(madeUp - unrecorded, 0);
+    undisputed = Math.min(undisputed, elapsed - counted);
     unrecorded = Math.max(unrecorded - madeUp, 0);
     looked = now;
   }
@@ -189,6 +208,7 @@ public final class ClockGain {
         gain = Math.min(gain, MOST_BORNE_OUT * (lead.least() - leadAfterGap));
       }
       if (!isGap) {
+        gain = Math.min(gain, elapsed - counted - undisputed);
         counted += gain;
         mayHaveBeenDelay = isInPassing ? Math.min(mayHaveBeenDelay + gain, 2 * limits.skew()) : 0;
         unrecorded = unrecorded() + gain;

@@ -43,6 +43,11 @@ public final class AccessControl extends ServerTransportFilter implements Server
     return Optional.ofNullable(CALLER.get());
   }
 
+  /** Whether that {@link #caller} may do all that a role may. Without TLS anybody may. */
+  public static boolean callerHas(AccessRole role) {
+    return caller().map(it -> it.role().includes(role)).orElse(true);
+  }
+
   /** Tells callers apart as well as can be, for sharing out room: by certificate and machine. */
   public static String whoMakes(ServerCall<?, ?> call) {
     Attributes connection = call.getAttributes();

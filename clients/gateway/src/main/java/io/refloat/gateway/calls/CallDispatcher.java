@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.refloat.client.RefloatClient;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.protocol.ClientClockService;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -80,7 +81,9 @@ public final class CallDispatcher {
   /** By host for short-lived callers, and by connection for those that share an address. */
   private void showClock(Metadata headers, @Nullable SocketAddress peer) {
     long micros = LateAttempts.beganMicros(headers);
-    if (micros > 0 && peer instanceof InetSocketAddress caller) {
+    if (micros > 0
+        && ClientClockService.heedsCaller()
+        && peer instanceof InetSocketAddress caller) {
       long host = (long) caller.getHostString().hashCode() << Integer.SIZE | 1 << Character.SIZE;
       client.showCallersClock(host, micros);
       client.showCallersClock(host + caller.getPort(), micros);

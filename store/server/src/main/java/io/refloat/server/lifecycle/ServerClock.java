@@ -1,5 +1,6 @@
 package io.refloat.server.lifecycle;
 
+import com.google.common.math.LongMath;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
@@ -17,6 +18,8 @@ import io.refloat.protocol.clock.Clocks;
 import io.refloat.protocol.control.ClockAnchor;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,9 @@ public final class ServerClock {
 
   /** How far the wall clock was ahead when a client's clock bore it out, or 0. */
   private volatile long borneOutMicros;
+
+  /** The same when most of the machines that answered had that wall time too, or 0. */
+  private volatile long sharedMicros;
 
   private volatile Clocks coordinatorsClocks = Clocks.getDefaultInstance();
 
@@ -98,10 +104,11 @@ public final class ServerClock {
   /**
    * The timestamp for a new cell. A gap may yet be borne out, which would age a cell that was
    * stamped without it. So where one is no bar to stamping, it counts as far as the wall clock
-   * shows it. A wall clock that is {@linkplain #compareWith borne out} gives the stamp itself.
+   * shows it. A wall clock that is {@linkplain #compareWith borne out} gives the stamp itself, if
+   * it is {@linkplain #countWallClocks shared}.
    */
   public long stampMicros() {
-    if (isWallBorneOut()) {
+    if (isWallBorneOut() && isWallShared()) {
       return environment.wallMicros();
     }
     LocalClock.State now = anchored.now();
@@ -196,16 +203,52 @@ public final class ServerClock {
   /**
    * Takes in the {@link CarriedTime} of a client on another machine. Stamps that are ahead of the
    * cluster's time expire nothing early, so they need not wait for a step.
+   *
+   * @return whether it bears out this wall clock, and those of other machines must be counted
    */
-  void compareWith(long seenMicros, long elapsedMicros) {
+  boolean compareWith(long seenMicros, long elapsedMicros) {
     long now = now().micros();
     long ahead = environment.wallMicros() - now;
     if (ahead > limits.skew()
-        && seenMicros - now <= limits.skew()
-        && now - seenMicros <= CarriedTime.memory(limits)
-        && CarriedTime.bearsOut(seenMicros + elapsedMicros - now, ahead, limits)) {
+        && seenMicros <= now + limits.skew()
+        && seenMicros >= now - CarriedTime.memory(limits)
+        && CarriedTime.bearsOut(
+            LongMath.saturatedAdd(seenMicros - now, elapsedMicros), ahead, limits)) {
       borneOutMicros = ahead;
+      return !isWallShared();
     }
+    return false;
+  }
+
+  /** Takes in all the clocks that have answered. A client's word alone must move no timestamp. */
+  void countWallClocks(List<ClockReading> readings) {
+    ClockReading own = anchored.ownReading();
+    var agrees = new HashMap<String, Boolean>();
+    readings.stream()
+        .filter(it -> it.clocks().wall() != 0)
+        .forEach(it -> agrees.put(it.machine(), !belies(it)));
+    agrees.put(own.machine(), true);
+    sharedMicros =
+        2 * Collections.frequency(agrees.values(), true) > agrees.size() ? skewMicros() : 0;
+  }
+
+  /**
+   * One that differs may have been silent when they were counted, so they must be counted again.
+   */
+  void noteWallClock(ClockReading reading) {
+    if (sharedMicros != 0 && belies(reading)) {
+      sharedMicros = 0;
+    }
+  }
+
+  private boolean belies(ClockReading reading) {
+    long own = environment.wallMicros() - ProcessClocks.monotonicMicros(environment);
+    return reading.clocks().wall() != 0
+        && !reading.wallOffset().isNear(Bounds.exactly(own), limits.skew());
+  }
+
+  private boolean isWallShared() {
+    return CarriedTime.bearsOut(sharedMicros, skewMicros(), limits);
   }
 
   /** Until that clock is set again, or the cluster's time catches up. */

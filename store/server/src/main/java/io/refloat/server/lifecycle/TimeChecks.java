@@ -2,6 +2,7 @@ package io.refloat.server.lifecycle;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.math.LongMath;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.LocalClock;
@@ -130,10 +131,20 @@ public final class TimeChecks {
    * A client's clock vouches for nothing, since it may have been stopped together with this one.
    */
   public Check ofWrite(boolean limitsAge, WriteRequest request, LogHolders log) {
-    if (request.getMachine() != machine) {
-      clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
-    }
+    boolean vouchesForWall =
+        request.getMachine() != machine
+            && clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros());
     new WritersClocks(clock.anchored(), machine).compare(request);
+    Check check = ofRunningTime(limitsAge, request, log);
+    return vouchesForWall
+        ? new Check(
+            check.before().thenCompose(yes -> witnesses.countWallClocks().thenApply(_ -> yes)),
+            check.mayBegin(),
+            check.after())
+        : check;
+  }
+
+  private Check ofRunningTime(boolean limitsAge, WriteRequest request, LogHolders log) {
     if (!limitsAge && !leavesATimestampToTheServer(request)) {
       return beforeWrite(witnesses.isInDoubt() ? witnesses.confirm() : NO);
     }
@@ -190,7 +201,7 @@ public final class TimeChecks {
     long shown =
         request.getTimeSeenMicros() == 0
             ? request.getWallMicros()
-            : request.getTimeSeenMicros() + request.getSinceSeenMicros();
+            : LongMath.saturatedAdd(request.getTimeSeenMicros(), request.getSinceSeenMicros());
     return shown > clock.now().micros() + limits.skew();
   }
 

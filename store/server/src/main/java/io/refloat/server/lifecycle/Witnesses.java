@@ -44,6 +44,7 @@ public final class Witnesses implements AutoCloseable {
   private final ClockLimits limits;
   private final RecentAgreements recent;
   private final HostStopCheck hostStop;
+  private final SharedRounds wallCounts;
   private final Metrics.Timer roundTimes;
   private final LongAdder waits = new LongAdder();
 
@@ -73,6 +74,7 @@ public final class Witnesses implements AutoCloseable {
     limits = ClockLimits.of(timeouts);
     recent = new RecentAgreements(limits);
     hostStop = new HostStopCheck(this, calls, anchored, environment, timeouts);
+    wallCounts = new SharedRounds(this::askForWallClocks, calls.afterTurn());
     agreedAt = anchored.now().monotonic();
     wallLeadAskedAbout = wallLead();
     environment
@@ -204,6 +206,21 @@ public final class Witnesses implements AutoCloseable {
         : hostStop.run(reachesStorage);
   }
 
+  /** Completes once the clock knows whether others share its wall time. Never fails. */
+  CompletableFuture<Boolean> countWallClocks() {
+    return wallCounts.join();
+  }
+
+  private CompletableFuture<Boolean> askForWallClocks() {
+    return new ClockPoll(anchored::note, _ -> true)
+        .run(calls.askAll(calls.peers()), environment, timeouts)
+        .thenApply(
+            answers -> {
+              clock.countWallClocks(answers.readings());
+              return true;
+            });
+  }
+
   /** This process's monotonic clock, which takes no lock. */
   long monotonicMicros() {
     return ProcessClocks.monotonicMicros(environment);
@@ -320,6 +337,7 @@ public final class Witnesses implements AutoCloseable {
 
   private boolean take(
       LocalClock.State asked, List<ClockReading> readings, Optional<Bounds> decided) {
+    readings.forEach(clock::noteWallClock);
     if (decided.isPresent()) {
       clock.confirm(asked.steps().coldStarts(), decided.get());
       areGivenUp = false;
