@@ -260,3 +260,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP1, UP2 | [One invalid name froze all of a client's maps](an-invalid-name-froze-every-map.md) | fixed |
 | GU1 | [A reader's false clock readings deleted cells](false-clock-readings-deleted-cells.md) | fixed |
 | GU2 | [A writer vouched for a wrong wall clock](a-writer-vouched-for-a-wrong-wall-clock.md) | fixed |
+| DA2 | [A raise of a limit on age deleted cells as it completed](raise-deleted-cells-as-it-completed.md) | fixed |
+| SN6, RC2, DA8, PC8 | [A bulk load was stored under limits that had been raised](load-was-stored-under-old-limits.md) | fixed |
+| PC10, PC19, N2 | [A change acted on cells that a read had seen go](change-acted-on-cells-that-a-read-had-seen-go.md) | fixed |

@@ -34,9 +34,9 @@ so altering a family back and forth does not make the schema grow. A family keep
    that 5 was ever pushed out. A partial rewrite therefore keeps a put that was replaced under later limits. A full compaction drops it together with what it hid.
 2. **A partial rewrite must not count across a change of limits.** It may see a put that an unseen one pushed out long ago, count it as present, and drop a newer put to make room for it.
    So it counts each put only among those written under the same limits.
-3. **When does the old limit on age end?** Servers hear of an alteration at different times, and one that is cut off may go on expiring cells for a while. If the coordinator
-   chose the moment, such a server would have hidden cells that then came back. So each server stops at the moment when it hears, the coordinator records the latest of those moments, and
-   hands the schema round once more before the operation completes.
+3. **When does the old limit on age end?** Servers hear of an alteration at different times, and one that is cut off may go on expiring cells for a while. The coordinator
+   ends it as the alteration commits, and [horizons](horizons.md) keep hidden what such a server has hidden since. Before there were horizons, a round of the servers settled the moment,
+   which [lost cells when that round was late](../bugs/raise-deleted-cells-as-it-completed.md).
 
 ## A wrong guess
 

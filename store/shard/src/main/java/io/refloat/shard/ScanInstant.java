@@ -12,7 +12,6 @@ import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanInstant {
   private final long epoch;
   private final ReadPath contents;
-  private final LongSupplier durableThrough;
+  private final ReadPoint point;
   private final boolean isFirst;
   private final byte[] row;
   private final Selection selection;
@@ -40,11 +39,11 @@ final class ScanInstant {
   private boolean altered;
   private @Nullable Expiry expiry;
 
-  ScanInstant(Epoch epoch, ReadPath contents, LongSupplier durableThrough, ScanSpec scan) {
+  ScanInstant(Epoch epoch, ReadPath contents, ReadPoint point, ScanSpec scan) {
     RowPosition after = scan.after();
     this.epoch = epoch.value();
     this.contents = contents;
-    this.durableThrough = durableThrough;
+    this.point = point;
     isFirst = after == null;
     row = scan.range().start();
     firstPiece =
@@ -61,7 +60,7 @@ final class ScanInstant {
     ReadPath.View view = goesOn ? contents.enterKept(last, firstMicros) : null;
     readsKept = view != null;
     if (view == null) {
-      view = contents.enter(() -> Math.min(durableThrough.getAsLong(), last));
+      view = contents.enter(() -> Math.min(point.choose(), last));
     }
     counter = view.through();
     return view;
@@ -83,7 +82,7 @@ final class ScanInstant {
   /** Made once the read has chosen its edits, so that none was written under a later schema. */
   ReadPlan plan(HorizonKeeper horizons) {
     Expiry used =
-        firstPiece == null ? horizons.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
+        firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
     expiry = used;
     altered = firstPiece != null && used.fingerprint() != firstSchema;
     return new ReadPlan(selection, used);

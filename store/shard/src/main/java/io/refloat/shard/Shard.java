@@ -34,7 +34,6 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -57,6 +56,7 @@ public final class Shard {
   private final ReadPath contents;
   private final WritePath writes;
   private final HorizonKeeper horizons;
+  private final ReadBarrier barrier;
   private final RunMaker runs;
   private final ShardMaintenance upkeep;
 
@@ -75,6 +75,7 @@ public final class Shard {
     contents = new ReadPath(context, sources, inFlight::isAbandoned);
     writes = new WritePath(context, host, schema, opening, contents, inFlight, history);
     horizons = writes.horizons();
+    barrier = new ReadBarrier(writes, inFlight);
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new ShardMaintenance(host, contents, writes, files, opening);
     upkeep.replaced(opening.givenUp(), salvaged);
@@ -112,25 +113,32 @@ public final class Shard {
    * maxBytes}. A bad request is an {@code InvalidRequestException}.
    */
   public ResultRow get(byte[] row, Selection selection, int maxBytes, ReadScope scope) {
-    return get(row, () -> plan(selection), maxBytes, scope);
+    return get(row, expiry -> new ReadPlan(selection, expiry), maxBytes, scope);
   }
 
   /** The same, but a column that alone holds {@code maxBytes} is cut between two versions. */
   public ResultRow getCuttingColumns(
       byte[] row, Selection selection, int maxBytes, ReadScope scope) {
-    return get(row, () -> plan(selection).cuttingColumns(true), maxBytes, scope);
+    return get(
+        row, expiry -> new ReadPlan(selection, expiry).cuttingColumns(true), maxBytes, scope);
   }
 
-  private ResultRow get(byte[] row, Supplier<ReadPlan> plan, int maxBytes, ReadScope scope) {
+  private ResultRow get(
+      byte[] row, Function<Expiry, ReadPlan> plan, int maxBytes, ReadScope scope) {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
+    return barrier.read(scope, point -> getAt(point, row, plan, maxBytes, scope));
+  }
+
+  private ResultRow getAt(
+      ReadPoint point, byte[] row, Function<Expiry, ReadPlan> plan, int maxBytes, ReadScope scope) {
     var used = new AtomicReference<ReadPlan>();
     ResultRow result =
         contents.row(
-            inFlight::durableThrough,
+            point::choose,
             row,
-            () -> used.updateAndGet(_ -> plan.get()),
+            () -> used.updateAndGet(_ -> plan.apply(point.expiry())),
             maxBytes,
             scope);
     cover(requireNonNull(used.get()).expiry(), scope);
@@ -154,7 +162,11 @@ public final class Shard {
     if (!scan.beginsIn(range)) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
-    var instant = new ScanInstant(epoch, contents, inFlight::durableThrough, scan);
+    return barrier.read(scope, point -> scanAt(point, scan, scope));
+  }
+
+  private Page scanAt(ReadPoint point, ScanSpec scan, ReadScope scope) {
+    var instant = new ScanInstant(epoch, contents, point, scan);
     long work = context.settings().pageWork();
     Page page =
         contents.read(
@@ -239,11 +251,6 @@ public final class Shard {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
       return request.apply(ReadScope.waiting(meter));
     }
-  }
-
-  /** Made once a read has chosen its edits, so that none was written under a later schema. */
-  private ReadPlan plan(Selection selection) {
-    return new ReadPlan(selection, horizons.expiry());
   }
 
   /**

@@ -40,6 +40,11 @@ final class WritePath {
     }
   }
 
+  /**
+   * The last edit, be it durable or not, and limits that lie between its own and the next one's.
+   */
+  record Head(long counter, Expiry expiry) {}
+
   /** Asked under the lock. */
   private interface Source {
     ReadSet readSet(Expiry expiry, TimestampPicker.@Nullable Lead lead);
@@ -65,6 +70,7 @@ final class WritePath {
   private final RowLockTable claims = new RowLockTable(lock);
   private final WriteHistory history;
   private final TimestampPicker timestamps;
+  private final JudgedChanges judged;
   private CompletableFuture<Outcome> lastEdit =
       CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
   private long frozenThrough;
@@ -90,6 +96,7 @@ final class WritePath {
     this.reader = new ReadSet.Reader(contents, this::lastCounter);
     this.history = history;
     this.timestamps = new TimestampPicker(history);
+    this.judged = new JudgedChanges(schema, inFlight, lock);
     this.retryMemoryBytes = history.heapBytes();
     history.clipHorizons(range, host.schema());
     this.horizons =
@@ -98,6 +105,31 @@ final class WritePath {
 
   HorizonKeeper horizons() {
     return horizons;
+  }
+
+  /** As {@link JudgedChanges#mayHaveSeenMore}. */
+  boolean mayHaveSeenMore(long counter, Expiry ofRead) {
+    return judged.mayHaveSeenMore(counter, ofRead);
+  }
+
+  Head head() {
+    lock.lock();
+    try {
+      Expiry expiry = horizons.expiry();
+      return new Head(lastCounter, expiry);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** True once the edits so far are durable, or false if the shard is abandoned first. */
+  CompletableFuture<Boolean> allDurable() {
+    lock.lock();
+    try {
+      return lastEdit.thenApply(Outcome.Decided.class::isInstance);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -262,6 +294,7 @@ final class WritePath {
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     Outcome.Decided outcome = builder.outcome();
     append(bytes, new EditHeader(change.id(), outcome, timestamp));
+    judged.noteChange(lastCounter, expiry, change.isBlind());
     if (!putsExpiredCells) {
       return lastEdit;
     }
@@ -389,6 +422,7 @@ final class WritePath {
 
     @Override
     public CompletableFuture<Outcome> log(HorizonEdit edit) {
+      judged.noteHorizon();
       append(edit.encode(next()), edit);
       return lastEdit;
     }

@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -86,10 +87,20 @@ public record AlterTable(
     return CellLosses.refusal(schema, familiesLeftOf(schema));
   }
 
+  /** A raised limit on age ends in the same record, so that no server is left to guess when. */
   private Next alter(Step<ClusterState, ClusterChange, Effect> step) {
     TableDescriptor schema = tableIn(step.state()).schema();
-    return step.change(new ClusterChange.TableAltered(schema.table(), mergedWith(schema), dropped))
-        .done();
+    // Until the cluster first has a time it has no cells, and the servers' round settles the end.
+    boolean endsALimit =
+        schema.altered(mergedWith(schema), dropped).hasEndingLimits()
+            && step.state().time().runningMicros() != 0;
+    Optional<ClusterInstant> end = endsALimit ? step.state().presentTime() : Optional.empty();
+    if (endsALimit && end.isEmpty()) {
+      return step.retry("the cluster's time is not confirmed");
+    }
+    step.change(new ClusterChange.TableAltered(schema.table(), mergedWith(schema), dropped));
+    end.ifPresent(it -> step.change(new ClusterChange.SchemaSpread(schema.table(), it.micros())));
+    return step.done();
   }
 
   private List<FamilyDescriptor> mergedWith(TableDescriptor schema) {

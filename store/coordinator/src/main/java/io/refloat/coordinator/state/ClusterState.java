@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.environment.ClusterInstant;
 import io.refloat.procedure.Waker;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -42,6 +44,7 @@ public final class ClusterState {
 
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
+  private Supplier<Optional<ClusterInstant>> presentTime = Optional::empty;
   private ClusterHistory history = ClusterHistory.NONE;
   private VersionRecord version = VersionRecord.NONE;
   private long lastTable;
@@ -162,6 +165,15 @@ public final class ClusterState {
 
   public TimeRecord time() {
     return time;
+  }
+
+  /** The cluster's time, if it is confirmed just now. Not logged, so no change may read it. */
+  public Optional<ClusterInstant> presentTime() {
+    return presentTime.get();
+  }
+
+  public void readTimeFrom(Supplier<Optional<ClusterInstant>> clock) {
+    presentTime = clock;
   }
 
   private void record(ClusterHistory news) {

@@ -45,6 +45,11 @@ public record TableDescriptor(
         .anyMatch(limits -> limits.endedMicros() != 0);
   }
 
+  /** Whether a limit on age has been raised, and it is not yet settled what that one kept. */
+  public boolean hasEndingLimits() {
+    return families.stream().anyMatch(FamilyDescriptor::hasEndingLimits);
+  }
+
   /** The next version. A family that is {@code set} keeps its id if it has one. */
   public TableDescriptor altered(List<FamilyDescriptor> set, List<String> dropped) {
     var byName = new LinkedHashMap<String, FamilyDescriptor>();
@@ -64,7 +69,7 @@ public record TableDescriptor(
    * nothing has expired by the old one since then, and a further version says so.
    */
   TableDescriptor spreadBy(ClusterInstant moment) {
-    if (families.stream().noneMatch(FamilyDescriptor::hasEndingLimits)) {
+    if (!hasEndingLimits()) {
       return this;
     }
     List<FamilyDescriptor> ended =

@@ -4,6 +4,7 @@ import static io.refloat.environment.clock.ClockLimits.micros;
 
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.time.Ballot.Tally;
+import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.Anchor;
@@ -209,7 +210,7 @@ final class ClusterClock {
       anchored.slew(Math.clamp(ahead, -mostSlew, mostSlew));
     }
     anchored.step(vote.steps());
-    long gain = Math.max(anchored.gain().unrecorded(), gainIn(gained));
+    long gain = unrecordedGain();
     if (gain > limits.gap()) {
       vote.makeUpFor(gain, now, stakes);
     }
@@ -266,6 +267,25 @@ final class ClusterClock {
         && clocks.monotonic() - round.asked().monotonic() > limits.lead();
   }
 
+  /** The time now, as far as another clock bears it out. Empty unless that was done just now. */
+  Optional<ClusterInstant> confirmed() {
+    LocalClock.State now = anchored.now();
+    long passed = now.monotonic() - decidedAt;
+    if (isUndecided() || !hasDurableTime() || passed > limits.lead()) {
+      return Optional.empty();
+    }
+    long running = decidedMicros + Math.min(passed, limits.agreement()) - unrecordedGain();
+    return Optional.of(new ClusterInstant(running + vote.steps().shiftMicros(), vote.steps()));
+  }
+
+  private long unrecordedGain() {
+    return Math.max(anchored.gain().unrecorded(), gainIn(gained));
+  }
+
+  private boolean hasDurableTime() {
+    return anchored.now().isAnchored() && durable.steps().count() == vote.steps().count();
+  }
+
   void becameDurable(TimeRecord record) {
     durable = record;
   }
@@ -281,7 +301,7 @@ final class ClusterClock {
 
   /** What every server is told. It is empty while there is no time, or a step is not durable. */
   ClusterTime time() {
-    if (!anchored.now().isAnchored() || durable.steps().count() != vote.steps().count()) {
+    if (!hasDurableTime()) {
       return ClusterTime.getDefaultInstance();
     }
     return ClusterTime.newBuilder()

@@ -97,6 +97,7 @@ public final class Timekeeping {
             new ClusterClock(
                 host.clocks(), host.machine(), term.timeouts(), state.time(), trustClocks),
             new ServerClocks(host.machine(), state));
+    state.readTimeFrom(clock()::confirmed);
     polledNanos = term.nanos() - term.timeouts().heartbeat().toNanos();
     askAllOfStorage();
   }

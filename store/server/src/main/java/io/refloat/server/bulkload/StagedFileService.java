@@ -23,6 +23,7 @@ import io.refloat.server.rpc.DataService;
 import io.refloat.shard.Shard;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.SenderBehindException;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
@@ -158,7 +159,9 @@ public final class StagedFileService {
       var times =
           new StagedCells.Times(
               shard.timestampForLoad(), clock.now().micros(), request.getWallMicros());
-      return new StagedFileWriter(storage, path, hosted, times);
+      // The load is judged by its own schema, of which this server may not have heard yet.
+      Schema schema = ControlWire.decodeSchema(load.getSchema(), clock.expiry());
+      return new StagedFileWriter(storage, path, schema, hosted.range(), times);
     } catch (RuntimeException e) {
       room.release();
       throw e;

@@ -1,12 +1,12 @@
 package io.refloat.server.bulkload;
 
-import io.refloat.server.hosting.HostedShard;
 import io.refloat.shard.LoadedFiles;
 import io.refloat.shard.ShardSettings;
 import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.SortedFileWriter;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
@@ -25,11 +25,15 @@ final class StagedFileWriter implements AutoCloseable {
   private final StagedCells cells;
 
   StagedFileWriter(
-      SharedStorage storage, StoragePath path, HostedShard shard, StagedCells.Times times) {
+      SharedStorage storage,
+      StoragePath path,
+      Schema schema,
+      KeyRange shardRange,
+      StagedCells.Times times) {
     this.path = path;
     file = storage.createFile(path);
     writer = new SortedFileWriter(file::write, LAYOUT);
-    cells = new StagedCells(shard.schema(), shard.range(), times, writer::add);
+    cells = new StagedCells(schema, shardRange, times, writer::add);
   }
 
   void append(byte[] chunk) {

@@ -59,7 +59,7 @@ public final class ControlWire {
   }
 
   /** A limit on age that is still being raised is taken to have ended at {@code now}. */
-  static Schema decodeSchema(TableSchema table, ClusterInstant now) {
+  public static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     InheritedSteps inherited = TimeWire.decodeInherited(table.getInheritedStepsList());
     return new Schema(
         table.getId(),

@@ -69,6 +69,19 @@ public final class Expiry {
             .allMatch(it -> it.getValue() < limits.getOrDefault(it.getKey(), 0L));
   }
 
+  /** Whether all that it has hidden was hidden from an earlier request too. */
+  public boolean hasHiddenNoMoreThan(Expiry earlier) {
+    return (!hidByHorizon || earlier.ahead.all().containsAll(ahead.all()))
+        && (highestHidden == null
+            || highestHidden.entrySet().stream()
+                .allMatch(it -> it.getValue() < earlier.oldestKeptIn(it.getKey())));
+  }
+
+  private long oldestKeptIn(int familyId) {
+    FamilySpec family = schema.withId(familyId);
+    return family == null ? 0 : family.oldestKept(now);
+  }
+
   /** Whether the two hide the same cells, but for those that the time hides. */
   public boolean differsOnlyInTime(Expiry earlier) {
     return schema.equals(earlier.schema) && ahead.equals(earlier.ahead);

@@ -1,0 +1,91 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.BulkLoad;
+import io.refloat.client.Cells;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A limit changes at one instant, however long its servers take to hear of it. */
+class ChangedLimitsTest extends SnapshotTestCase {
+  private static final Family F = Family.named("f");
+
+  @Test
+  void aRaiseThatIsHeldUpDeletesNothingAsItCompletes() {
+    run(
+        session -> {
+          PlainCluster cluster = session.cluster();
+          session.run(alter(F.withMaxAge(ofSeconds(10))));
+          session.put("t", "1 before");
+          String other = session.admin().shards("t").getLast().server().getName();
+          assertThat(other).isNotEqualTo(cluster.ownerOf("t").getName());
+          cluster.node(other).pause();
+          long raise = session.admin().submit(alter(F.withMaxAge(ofDays(1))));
+          cluster.sleep(ofMillis(100));
+          cluster.kill("coordinator");
+          cluster.node(other).resume();
+          session.put("t", "1 during");
+          cluster.sleep(ofSeconds(30));
+
+          cluster.startCoordinator(cluster.storage);
+          session.admin().await(raise);
+
+          assertThat(session.rows("t")).contains("1 before", "1 during");
+        });
+  }
+
+  @Test
+  void aRaiseBringsBackNothingThatHadJustExpiredUnread() {
+    run(
+        session -> {
+          session.run(alter(F.withMaxAge(ofSeconds(10))));
+          session.put("t", "last");
+          session.cluster().sleep(ofMillis(10_050));
+
+          session.run(alter(F));
+
+          assertThat(session.rows("t")).isEmpty();
+        });
+  }
+
+  @Test
+  void aLoadGoesByARaiseOfWhichItsServerHasNotHeard() {
+    run(
+        session -> {
+          PlainCluster cluster = session.cluster();
+          String owner = cluster.ownerOf("t").getName();
+          cluster.simulation.links().reject("coordinator", owner);
+          long raise = session.admin().submit(alter(F.withMaxVersions(3)));
+          cluster.sleep(ofMillis(100));
+          try (BulkLoad load = cluster.client.beginBulkLoad("t")) {
+            for (int i = 1; i <= 3; i++) {
+              load.put(copyFromUtf8("0"), "f", copyFromUtf8("q"), i, copyFromUtf8("v" + i));
+            }
+            load.writeFiles();
+            cluster.simulation.links().heal();
+            session.admin().await(raise);
+            load.commit();
+          }
+
+          assertThat(versions(session, "0")).containsExactly("v3", "v2", "v1");
+        });
+  }
+
+  private static List<String> versions(Session session, String row) {
+    return session.table("t").get(copyFromUtf8(row), Cells.NEWEST.versions(9)).stream()
+        .flatMap(it -> it.cells().stream())
+        .map(it -> it.value().toStringUtf8())
+        .toList();
+  }
+
+  private static OperationRequest alter(Family family) {
+    return OperationRequest.alterTable("t", List.of(family), List.of());
+  }
+}
