@@ -263,3 +263,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | DA2 | [A raise of a limit on age deleted cells as it completed](raise-deleted-cells-as-it-completed.md) | fixed |
 | SN6, RC2, DA8, PC8 | [A bulk load was stored under limits that had been raised](load-was-stored-under-old-limits.md) | fixed |
 | PC10, PC19, N2 | [A change acted on cells that a read had seen go](change-acted-on-cells-that-a-read-had-seen-go.md) | fixed |
+| CL2 (N15), CL4, CL5, DA1, RC4 | [A scan ended normally with rows missing, repeated or out of order](scan-ended-normally-with-wrong-rows.md) | fixed |
+| CL1 (N1), CL11, CL12, CL18 | [What a caller did with a future or a thread changed what the client sent](callers-futures-steered-a-batch.md) | fixed |
+| CL3 (N13), CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |

@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -166,7 +168,7 @@ public class RefloatException extends RuntimeException {
 
   static <T> T await(CompletableFuture<T> answer, boolean changes) {
     try {
-      return answer.get();
+      return get(answer);
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
       failure.fillInStackTrace();
@@ -174,6 +176,18 @@ public class RefloatException extends RuntimeException {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw of(Code.ABORTED, changes, "interrupted while waiting for an answer");
+    }
+  }
+
+  private static <T> T get(CompletableFuture<T> answer)
+      throws ExecutionException, InterruptedException {
+    try {
+      return answer.get();
+    } catch (RejectedExecutionException noSpareThreadInItsPool) {
+      var answered = new CountDownLatch(1);
+      var unused = answer.whenComplete((value, failure) -> answered.countDown());
+      answered.await();
+      return answer.get();
     }
   }
 

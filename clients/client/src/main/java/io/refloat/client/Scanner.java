@@ -1,19 +1,18 @@
 package io.refloat.client;
 
 import com.google.protobuf.ByteString;
-import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.RowTransport;
-import io.refloat.protocol.data.RowPosition;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.table.KeyRange;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -52,7 +51,7 @@ public final class Scanner implements Iterable<Row> {
   private final Scan scan;
   private final Consumer<Row> pieceListener;
   private final BooleanSupplier callerHasLeft;
-  private final Queue<Row> fetched = new ArrayDeque<>();
+  private Queue<Row> fetched = new ArrayDeque<>();
 
   /** The start of what is left, or in a reversed scan its end; null at the end. */
   private @Nullable ByteString position;
@@ -63,32 +62,14 @@ public final class Scanner implements Iterable<Row> {
   private boolean lastPageWasShort;
   private boolean returnsEmptyPages;
 
-  private @Nullable Offer lastOffer;
+  /** A page moves the position when it arrives, so it is kept until the reader has its rows. */
+  private @Nullable CompletableFuture<List<Row>> pending;
+
+  private @Nullable ByteString positionOfPending;
+  private @Nullable OfferedPage offer;
 
   /** The reply to the next request, if that has been sent already. */
   private @Nullable CompletableFuture<ScanReply> ahead;
-
-  /** A page, which moves the position when it arrives, and the future that its caller was given. */
-  private record Offer(CompletableFuture<List<Row>> page, CompletableFuture<List<Row>> given) {
-    /** Whether it has come or may yet, and its caller has cancelled or completed the future. */
-    boolean wasGivenUp() {
-      if (!page.isDone() || page.isCompletedExceptionally()) {
-        return !page.isCompletedExceptionally();
-      }
-      return given.isCompletedExceptionally() || !page.join().equals(given.getNow(null));
-    }
-  }
-
-  /** The row at the position has been fetched in part. */
-  private static final class CutRow {
-    ByteString key = ByteString.EMPTY;
-    RowPosition after = RowPosition.getDefaultInstance();
-    int columns;
-
-    // Unless the pieces are returned as they come.
-    final List<Cell> cells = new ArrayList<>();
-    long bytes;
-  }
 
   Scanner(
       RowTransport router,
@@ -109,10 +90,18 @@ public final class Scanner implements Iterable<Row> {
 
   /**
    * The next rows, or none at the end. Call it again only once the last call has completed. If that
-   * failed, timed out or was cancelled, this one has its rows.
+   * failed, timed out or was cancelled, or a wait for it ended in vain, this one has its rows.
+   *
+   * <p>If a later stage has read the rows, and a wait for that stage ended in vain, the scanner
+   * cannot tell whether they were kept. It fails with {@code ABORTED} until such a wait succeeds.
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
-    return nextPageAsync(router.scansWithOneTimeout(table), callbacks);
+    try {
+      offer = new OfferedPage(nextPage(router.scansWithOneTimeout(table)), callbacks);
+      return offer.future();
+    } catch (RefloatException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /**
@@ -129,38 +118,49 @@ public final class Scanner implements Iterable<Row> {
    * the scan's limit.
    */
   public Optional<ByteString> position() {
-    return Optional.ofNullable(position);
+    boolean isHandedOver =
+        offer == null
+            ? pending == null || pending.isCompletedExceptionally()
+            : offer.fate() == OfferedPage.Fate.TAKEN;
+    return Optional.ofNullable(isHandedOver ? position : positionOfPending);
   }
 
-  CompletableFuture<List<Row>> nextPageAsync(RowTransport.Scans scans, Executor completer) {
-    if (!fetched.isEmpty()) {
-      var rest = new ArrayList<>(fetched);
-      fetched.clear();
-      return CompletableFuture.completedFuture(rest);
+  /** The first rows that the reader does not have. Nobody else may complete the result. */
+  CompletableFuture<List<Row>> nextPage(RowTransport.Scans scans) {
+    if (offer != null) {
+      pending =
+          switch (offer.fate()) {
+            case TAKEN -> null;
+            case NOT_TAKEN -> pending;
+            case UNKNOWN ->
+                throw new RefloatException(
+                    RefloatException.Code.ABORTED,
+                    RefloatException.Effect.NONE,
+                    "the scanner cannot tell whether its last page was kept: wait again for the stage that read it, or begin a new scan");
+          };
+      offer = null;
     }
-    CompletableFuture<List<Row>> page;
-    if (lastOffer != null && lastOffer.wasGivenUp()) {
-      page = lastOffer.page();
-    } else {
-      page = new CompletableFuture<>();
+    if (pending != null && !pending.isCompletedExceptionally()) {
+      return pending;
+    }
+    var page = new CompletableFuture<List<Row>>();
+    positionOfPending = position;
+    if (fetched.isEmpty()) {
       fill(page, scans);
+    } else {
+      page.complete(List.copyOf(fetched));
+      fetched.clear();
     }
-    lastOffer = new Offer(page, RefloatException.translating(page, false, completer));
-    return lastOffer.given();
+    pending = page;
+    return page;
   }
 
   private void fetchPage() {
-    CompletableFuture<List<Row>> page =
-        BlockingCaller.send(
-            () -> nextPageAsync(router.awaited().scansWithOneTimeout(table), Runnable::run));
-    try {
-      RefloatException.await(page, false);
-      fetchAhead();
-    } finally {
-      // After an interrupt, the rows are either taken here or left for the next call.
-      page.cancel(false);
-      page.thenAccept(fetched::addAll);
-    }
+    List<Row> rows =
+        RefloatException.await(() -> nextPage(router.awaited().scansWithOneTimeout(table)), false);
+    fetched = new ArrayDeque<>(rows); // decodes them, which can fail
+    pending = null;
+    fetchAhead();
   }
 
   /**
@@ -205,6 +205,12 @@ public final class Scanner implements Iterable<Row> {
     };
   }
 
+  @Override
+  public Spliterator<Row> spliterator() {
+    return Spliterators.spliteratorUnknownSize(
+        iterator(), Spliterator.ORDERED | Spliterator.NONNULL);
+  }
+
   public Stream<Row> stream() {
     return StreamSupport.stream(spliterator(), false);
   }
@@ -222,20 +228,25 @@ public final class Scanner implements Iterable<Row> {
       return;
     }
     ScanRequest request = requestFrom(from);
-    replyTo(request, scans)
-        .thenApply(reply -> advance(from, request, reply))
-        .whenComplete(
-            (rows, failure) -> {
-              boolean inARow = cut != null || failedTries > 0;
-              if (failure != null) {
-                page.completeExceptionally(RefloatException.from(failure, false));
-              } else if (rows.isEmpty() && (inARow || !returnsEmptyPages)) {
-                // A stretch with no row in it may be of any length, and is never gone over again.
-                fill(page, inARow ? scans : router.scansWithOneTimeout(table));
-              } else {
-                page.complete(rows);
-              }
-            });
+    var unused =
+        replyTo(request, scans)
+            .thenAccept(
+                reply -> {
+                  List<Row> rows = advance(from, request, reply);
+                  boolean inARow = cut != null || failedTries > 0;
+                  if (rows.isEmpty() && (inARow || !returnsEmptyPages)) {
+                    // A stretch with no row in it may be of any length, and is never gone over
+                    // again.
+                    fill(page, inARow ? scans : router.scansWithOneTimeout(table));
+                  } else {
+                    page.complete(rows);
+                  }
+                })
+            .exceptionally(
+                failure -> {
+                  page.completeExceptionally(failure);
+                  return null;
+                });
   }
 
   private ScanRequest requestFrom(ByteString from) {
@@ -248,11 +259,13 @@ public final class Scanner implements Iterable<Row> {
     if (cut == null) {
       askForRows(request, scan.keys().nextIn(leftFrom(from), scan.reversed()));
     } else {
-      request.getRangeBuilder().setStart(cut.key).setEnd(Scan.keyAfter(cut.key));
+      request.getRangeBuilder().setStart(cut.key()).setEnd(Scan.keyAfter(cut.key()));
       request.setAfter(
-          scan.pieces() ? cut.after.toBuilder().clearEpoch().clearCounter().build() : cut.after);
+          scan.pieces()
+              ? cut.after().toBuilder().clearEpoch().clearCounter().build()
+              : cut.after());
       if (maxColumns() > 0) {
-        request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns);
+        request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns());
       }
     }
     return request.build();
@@ -277,37 +290,41 @@ public final class Scanner implements Iterable<Row> {
     }
   }
 
+  /** Changes the scanner only after all that can fail, as for want of memory. */
   private List<Row> advance(ByteString from, ScanRequest request, ScanReply reply) {
     lastPageWasShort = isShort(reply);
-    ByteString cutKey = cut == null ? from : cut.key;
+    ByteString cutKey = cut == null ? from : cut.key();
     if (reply.getRowChanged()) {
-      beginRowAgain(cutKey);
+      // Pieces that have been handed out must not come again. Older servers say this as they close.
+      if (!scan.pieces()) {
+        beginRowAgain(cutKey);
+      }
       return List.of();
     }
     List<Row> rows = PackedPage.rowsOf(reply);
     if (!reply.hasCut() && cut == null) {
-      rowsLeft -= rows.size();
-      failedTries = 0;
       KeyRange asked = request.getRange();
       ByteString farEnd = scan.reversed() ? asked.getStart() : asked.getEnd();
-      moveTo(reply.hasResumeAt() ? reply.getResumeAt() : farEnd);
+      pass(rows.size(), reply.hasResumeAt() ? reply.getResumeAt() : farEnd);
       return rows;
     }
     // A row that is cut has its replies to itself.
     Row piece = rows.isEmpty() ? new Row(cutKey, List.of()) : rows.get(0);
-    CutRow row = take(piece, reply);
-    position = scan.reversed() ? Scan.keyAfter(piece.key()) : piece.key();
-    boolean last = !reply.hasCut() || (maxColumns() > 0 && row.columns >= maxColumns());
-    if (last) {
+    pieceListener.accept(piece);
+    CutRow row = CutRow.of(cut, piece, reply, !scan.pieces());
+    if (row.bytes() > MAX_ROW_BYTES) {
       cut = null;
-      failedTries = 0;
-      rowsLeft--;
-      moveTo(scan.reversed() ? piece.key() : Scan.keyAfter(piece.key()));
+      throw tooLarge(piece.key(), "has over " + (MAX_ROW_BYTES >> 20) + " MB");
     }
-    if (scan.pieces()) {
-      return rows;
+    ByteString keyAfter = Scan.keyAfter(piece.key());
+    if (reply.hasCut() && (maxColumns() <= 0 || row.columns() < maxColumns())) {
+      cut = row;
+      position = scan.reversed() ? keyAfter : piece.key();
+      return scan.pieces() ? rows : List.of();
     }
-    return last ? List.of(new Row(piece.key(), List.copyOf(row.cells))) : List.of();
+    List<Row> last = scan.pieces() ? rows : List.of(row.whole());
+    pass(1, scan.reversed() ? piece.key() : keyAfter);
+    return last;
   }
 
   /** Measuring a page costs half as much as parsing it, and after the last nobody asks. */
@@ -315,32 +332,6 @@ public final class Scanner implements Iterable<Row> {
     int rows = reply.getRowsCount() + reply.getPackedCount();
     boolean isLast = rows == rowsLeft && !reply.hasCut();
     return !isLast && rows < SHORT_PAGE_ROWS && reply.getSerializedSize() < SHORT_PAGE_BYTES;
-  }
-
-  private CutRow take(Row piece, ScanReply reply) {
-    pieceListener.accept(piece);
-    CutRow row = cut == null ? new CutRow() : cut;
-    cut = row;
-    row.key = piece.key();
-    row.after = reply.getCut();
-    row.columns +=
-        (int)
-            piece.cells().stream()
-                .map(it -> List.of(it.family(), it.qualifier()))
-                .distinct()
-                .count();
-    if (row.after.hasTimestampMicros()) {
-      row.columns--; // it is counted with the piece that ends it
-    }
-    if (!scan.pieces()) {
-      row.cells.addAll(piece.cells());
-      row.bytes += reply.getSerializedSize();
-      if (row.bytes > MAX_ROW_BYTES) {
-        cut = null;
-        throw tooLarge(piece.key(), "has over " + (MAX_ROW_BYTES >> 20) + " MB");
-      }
-    }
-    return row;
   }
 
   private void beginRowAgain(ByteString key) {
@@ -360,8 +351,11 @@ public final class Scanner implements Iterable<Row> {
   }
 
   /** The empty key is the table's far end, in either direction. */
-  private void moveTo(ByteString key) {
-    position = rowsLeft == 0 || key.isEmpty() ? null : firstWanted(leftFrom(key));
+  private void pass(int rows, ByteString next) {
+    position = rowsLeft == rows || next.isEmpty() ? null : firstWanted(leftFrom(next));
+    rowsLeft -= rows;
+    cut = null;
+    failedTries = 0;
   }
 
   private RowRange leftFrom(ByteString key) {

@@ -1,7 +1,7 @@
 package io.refloat.client;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
@@ -13,15 +13,14 @@ import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +117,13 @@ public final class Table {
   }
 
   public WriteResult write(RowChange change) {
-    return RefloatException.await(() -> awaited().writeAsync(change), true);
+    var left = new CompletableFuture<Boolean>();
+    try {
+      return RefloatException.await(
+          () -> awaited().alsoAbandoningWritesWhen(left).writeAsync(change), true);
+    } finally {
+      left.complete(true); // so that an interrupted write is not sent again
+    }
   }
 
   public CompletableFuture<WriteResult> writeAsync(RowChange change) {
@@ -129,12 +134,19 @@ public final class Table {
   public List<WriteResult> writeAll(List<RowChange> changes) {
     var results = new ArrayList<WriteResult>(changes.size());
     var failures = new TreeMap<Integer, RefloatException>();
-    for (var write : BlockingCaller.sendAll(() -> awaited().writeAllAsync(changes))) {
-      try {
-        results.add(RefloatException.await(write, true));
-      } catch (RefloatException e) {
-        failures.put(results.size() + failures.size(), e);
+    var left = new CompletableFuture<Boolean>();
+    Table sender = awaited().pinned().alsoAbandoningWritesWhen(left);
+    var batch = Suppliers.memoize(() -> new WriteBatch(changes, sender::sendAll));
+    try {
+      for (var outcome : BlockingCaller.sendAll(() -> batch.get().outcomes())) {
+        try {
+          results.add(resultOf(awaitOrStop(outcome, batch.get())));
+        } catch (RefloatException e) {
+          failures.put(results.size() + failures.size(), e);
+        }
       }
+    } finally {
+      left.complete(true);
     }
     if (!failures.isEmpty()) {
       throw new BatchException(failures, changes.size(), failures.firstEntry().getValue());
@@ -149,34 +161,30 @@ public final class Table {
    * #pinned pinned}.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
-    return pinned().sendInRowOrder(changes);
+    return new WriteBatch(changes, pinned()::sendAll)
+        .outcomes().stream()
+            .map(it -> resultOf(it))
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private List<CompletableFuture<WriteResult>> sendInRowOrder(List<RowChange> changes) {
-    var messages = new ArrayList<Change>(changes.size());
-    var invalid = new TreeMap<Integer, RefloatException>();
-    for (RowChange change : changes) {
-      try {
-        messages.add(change.toMessage());
-      } catch (RefloatException e) {
-        invalid.put(messages.size() + invalid.size(), e);
+  /**
+   * After an interrupt it looks again, since no change may follow one that is said to have failed.
+   */
+  private static Outcome awaitOrStop(CompletableFuture<Outcome> outcome, WriteBatch batch) {
+    try {
+      return RefloatException.await(outcome, true);
+    } catch (RefloatException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        batch.sendNoMore();
       }
+      return RefloatException.await(outcome, true);
     }
-    Set<ByteString> rows = Sets.newHashSetWithExpectedSize(messages.size());
-    List<Change> firstOfRow = messages.stream().filter(it -> rows.add(it.getRow())).toList();
-    var sent = sendAll(firstOfRow).iterator();
-    var lastOfRow = new HashMap<ByteString, CompletableFuture<WriteResult>>();
-    var results = new ArrayList<CompletableFuture<WriteResult>>(changes.size());
-    for (Change change : messages) {
-      CompletableFuture<WriteResult> before = lastOfRow.get(change.getRow());
-      var result = before == null ? resultOf(sent.next()) : sendAfter(before, change);
-      results.add(result);
-      if (firstOfRow.size() < messages.size()) {
-        lastOfRow.put(change.getRow(), result);
-      }
-    }
-    invalid.forEach((index, e) -> results.add(index, CompletableFuture.failedFuture(e)));
-    return results;
+  }
+
+  private Table alsoAbandoningWritesWhen(CompletableFuture<?> left) {
+    return caller == null
+        ? abandoningWritesWhen(left)
+        : abandoningWritesWhen(CompletableFuture.anyOf(caller.left, left), caller.timeLeft);
   }
 
   /** Returns the counter's new value. */
@@ -260,7 +268,7 @@ public final class Table {
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
     return scanner(Scan.row(row.getKey()).select(cells))
-        .nextPageAsync(pieces, Runnable::run)
+        .nextPage(pieces)
         .thenApply(rows -> rows.stream().findFirst());
   }
 

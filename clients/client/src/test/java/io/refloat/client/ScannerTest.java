@@ -14,7 +14,10 @@ import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Spliterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -334,6 +337,98 @@ class ScannerTest {
   @Test
   void aPageThatItsCallerCompletedComesAgain() {
     afterGivingUpAPage(scanner -> scanner.nextPageAsync().complete(List.of()));
+  }
+
+  @Test
+  void aPageForWhichAWaitTimedOutComesAgain() {
+    afterGivingUpAPage(
+        scanner ->
+            assertThatThrownBy(() -> scanner.nextPageAsync().get(0, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class));
+  }
+
+  @Test
+  void soDoesOneWhoseLaterStageWasGivenUp() {
+    afterGivingUpAPage(
+        scanner ->
+            scanner
+                .nextPageAsync()
+                .thenApply(List::copyOf)
+                .completeExceptionally(new TimeoutException()));
+  }
+
+  @Test
+  void butNotOneThatItsCallerWaitedForAgain() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var page = scanner.nextPageAsync();
+          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          List<Row> first = page.join();
+
+          List<Row> second = scanner.nextPageAsync().join();
+
+          assertThat(second).isNotEmpty().doesNotContainAnyElementsOf(first);
+        });
+  }
+
+  @Test
+  void aScannerThatCannotTellWhetherAPageWasKeptDoesNotGoOn() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var copy = scanner.nextPageAsync().thenApply(List::copyOf);
+          assertThatThrownBy(() -> copy.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          CompletableFuture.allOf(copy).join();
+
+          assertThatThrownBy(scanner.iterator()::hasNext).hasMessageContaining("cannot tell");
+
+          assertThat(copy.join()).isNotEmpty().doesNotContain(scanner.iterator().next());
+        });
+  }
+
+  @Test
+  void aPageThatCannotBeDecodedDoesNotEndTheScan() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          serverOfCells(cluster).onScan = _ -> ScanReply.newBuilder().setPackedCount(3).build();
+          var rows = cluster.table().scan(Scan.all()).iterator();
+
+          assertThatThrownBy(rows::hasNext).hasMessageContaining("cannot be read");
+          assertThatThrownBy(rows::hasNext).hasMessageContaining("cannot be read");
+        });
+  }
+
+  @Test
+  void aScansStreamHasItsOrder() {
+    withTable(
+        table ->
+            assertThat(
+                    table.scan(Scan.all()).stream()
+                        .spliterator()
+                        .hasCharacteristics(Spliterator.ORDERED))
+                .isTrue());
+  }
+
+  @Test
+  void aScanInPiecesNeverBeginsARowAgain() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var closing = new AtomicInteger(20);
+          serverOfCells(cluster).onScan =
+              request ->
+                  request.hasAfter() && closing.getAndDecrement() > 0
+                      ? ScanReply.newBuilder().setRowChanged(true).build()
+                      : page(request);
+
+          assertThat(read(cluster.table(), Scan.all())).isEqualTo(CELLS);
+        });
   }
 
   @Test

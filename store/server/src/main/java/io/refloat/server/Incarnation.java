@@ -160,8 +160,8 @@ final class Incarnation {
             number,
             host.log(),
             shards,
-            new WriteHandler(shards, host, upkeep, lease, number),
-            new ReadHandler(shards, lease),
+            new WriteHandler(shards, host, upkeep, lease, number, process.network().version()),
+            new ReadHandler(shards, lease, process.network().version()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),

@@ -1,7 +1,10 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.data.DroppedFamilies;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One try of a request on one shard. Its fields may be read without the router's lock. */
@@ -16,6 +19,12 @@ final class Attempt {
 
   /** Where it was queued. Used only under the router's lock. */
   @Nullable SendQueue lane;
+
+  /** The token that it was sent with. */
+  volatile long familySet;
+
+  /** Belongs to its {@link TablePin}. */
+  boolean isGuess;
 
   private final @Nullable ShardRoute route;
 
@@ -41,6 +50,18 @@ final class Attempt {
 
   long tableId() {
     return route().tableId;
+  }
+
+  /** Gives its pin's families, as they stand now, to the message that is being built. */
+  void putFamilies(LongConsumer token, Consumer<DroppedFamilies> dropped) {
+    if (request.pin != null) {
+      KnownFamilies known = request.pin.familiesFor(this);
+      familySet = known.token();
+      token.accept(known.token());
+      if (known.dropped() != null) {
+        dropped.accept(known.dropped());
+      }
+    }
   }
 
   SendQueue lane() {

@@ -165,7 +165,7 @@ final class DirectLane {
       RequestKind.Answer answer = reply.answers().get(i);
       TablePin pin = attempts.get(i).request.pin;
       if (answer.refusal().getReason() != Refusal.Reason.REASON_UNSPECIFIED
-          || (pin != null && !pin.accept(attempts.get(i).tableId(), answer.reply()))) {
+          || (pin != null && !pin.accept(attempts.get(i), answer.reply()))) {
         return false;
       }
     }

@@ -11,7 +11,6 @@ import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
@@ -106,7 +105,7 @@ final class Request {
     event.runAfterEither(
         CompletableFuture.allOf(ended),
         () -> {
-          if (event.isDone()) {
+          if (event.isDone() && !requests.stream().allMatch(each -> each.result.isDone())) {
             action.run();
           }
         });
@@ -121,13 +120,6 @@ final class Request {
       reads |= use == Put.TimestampUse.IN_PLACE || use == Put.TimestampUse.IN_PLACE_OF_ANY;
     }
     return reads;
-  }
-
-  /** Gives its pin's token, as it stands now, to the message that is being built. */
-  void putFamilySet(LongConsumer field) {
-    if (pin != null) {
-      field.accept(pin.familySet());
-    }
   }
 
   boolean mayHaveApplied() {

@@ -137,6 +137,7 @@ enum RequestKind {
   private static WriteRequest write(Batch batch, ServerClockReadings clocks) {
     var request =
         WriteRequest.newBuilder()
+            .setLearnsFamilies(true)
             .setClientId(batch.clientId())
             .setMachine(batch.machine())
             .setWallMicros(batch.wallMicros())
@@ -157,7 +158,7 @@ enum RequestKind {
                   .setNumber(attempt.request.number)
                   .setStamp(attempt.stamp)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
-      attempt.request.putFamilySet(change::setFamilySet);
+      attempt.putFamilies(change::setFamilySet, change::setDroppedFamilies);
       request.addChanges(change);
     }
     return request.build();
@@ -183,14 +184,14 @@ enum RequestKind {
   }
 
   private static ReadRequest read(Batch batch) {
-    var request = ReadRequest.newBuilder().setAcceptsParts(true);
+    var request = ReadRequest.newBuilder().setAcceptsParts(true).setLearnsFamilies(true);
     for (Attempt attempt : batch.attempts()) {
       Get.Builder get =
           ((Get) attempt.request.body)
               .toBuilder()
                   .setShardId(attempt.shardId)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
-      attempt.request.putFamilySet(get::setFamilySet);
+      attempt.putFamilies(get::setFamilySet, get::setDroppedFamilies);
       request.addGets(get);
     }
     return request.build();
@@ -205,7 +206,7 @@ enum RequestKind {
                 .setAcceptsPackedRows(version.allows(ClusterVersion.V7))
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
-    only.request.putFamilySet(scan::setFamilySet);
+    only.putFamilies(scan::setFamilySet, scan::setDroppedFamilies);
     return scan.build();
   }
 

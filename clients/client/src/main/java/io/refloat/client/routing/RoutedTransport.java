@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import com.google.common.cache.CacheBuilder;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -10,24 +11,44 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
 record RoutedTransport(
-    Router router, Environment environment, @Nullable TablePin pin, boolean isAwaited)
+    Router router,
+    Environment environment,
+    Map<Long, KnownFamilies> families,
+    @Nullable TablePin pin,
+    boolean isAwaited)
     implements RowTransport {
+  private static final int TABLES_REMEMBERED = 4_096;
+
+  RoutedTransport(Router router, Environment environment) {
+    this(
+        router,
+        environment,
+        CacheBuilder.newBuilder()
+            .maximumSize(TABLES_REMEMBERED)
+            .<Long, KnownFamilies>build()
+            .asMap(),
+        null,
+        false);
+  }
+
   /** Work that is part of other work shares its pin. */
   @Override
   public RowTransport pinned(long tableId) {
     return pin != null && tableId == 0
         ? this
-        : new RoutedTransport(router, environment, new TablePin(tableId), isAwaited);
+        : new RoutedTransport(
+            router, environment, families, new TablePin(tableId, families), isAwaited);
   }
 
   @Override
   public RowTransport awaited() {
-    return new RoutedTransport(router, environment, pin, true);
+    return new RoutedTransport(router, environment, families, pin, true);
   }
 
   @Override

@@ -89,7 +89,7 @@ public final class Router implements AutoCloseable {
   }
 
   public RowTransport transport() {
-    return new RoutedTransport(this, environment, null, false);
+    return new RoutedTransport(this, environment);
   }
 
   /** See {@code RefloatClient.showCallersClock}. */
@@ -287,7 +287,7 @@ public final class Router implements AutoCloseable {
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
       attempt.lane().estimate.answered();
       loadOf(request).answered();
-      if (request.pin != null && !request.pin.accept(attempt.tableId(), answer.reply())) {
+      if (request.pin != null && !request.pin.accept(attempt, answer.reply())) {
         tableWasDropped(request);
       } else if (end(request)) {
         turns.afterwards(() -> request.result.complete(answer.reply()));
@@ -308,6 +308,12 @@ public final class Router implements AutoCloseable {
     Reason last = reasonToGiveUp(request, refusal);
     if (last != null) {
       giveUp(request, last, refusal.getMessage());
+      return;
+    }
+    if (refusal.getReason() == Refusal.Reason.FAMILIES_CHANGED
+        && request.pin != null
+        && request.pin.learn(attempt, refusal)) {
+      retryInItsPlace(request, refusal.getMessage());
       return;
     }
     if (refusal.getHoldBack()) {
@@ -486,16 +492,20 @@ public final class Router implements AutoCloseable {
     @Override
     public void answered(Attempt attempt, RequestKind.Answer answer) {
       Router.this.answered(attempt, answer);
-      noLongerInFlight(attempt.request);
+      noLongerInFlight(attempt);
     }
 
     @Override
     public void lost(Attempt attempt, Dispatcher.Loss loss) {
       Router.this.lost(attempt, loss);
-      noLongerInFlight(attempt.request);
+      noLongerInFlight(attempt);
     }
 
-    private void noLongerInFlight(Request request) {
+    private void noLongerInFlight(Attempt attempt) {
+      Request request = attempt.request;
+      if (request.pin != null) {
+        request.pin.ended(attempt);
+      }
       request.inFlight--;
       failIfAbandoned(request);
     }

@@ -3,20 +3,33 @@ package io.refloat.client.routing;
 import com.google.protobuf.Message;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
+import java.util.Map;
 
 /**
  * The table and families to which the requests of one piece of work keep. They are taken from its
  * first answer, since this client's map may still show a table that was dropped before it began.
- * Safe to use from any thread.
+ *
+ * <p>Requests that are sent before that answer all carry one guess, so that none can reach later
+ * families than another. Safe to use from any thread.
  */
 final class TablePin {
+  /** The latest that any of the client's work has heard of, by the id of the table. */
+  private final Map<Long, KnownFamilies> latest;
+
   private volatile long tableId;
-  private volatile long familySet;
+  private volatile KnownFamilies families = KnownFamilies.unnamed(0, 0);
+  private volatile boolean isAnswered;
+
+  // Guarded by this.
+  private boolean isGuessRefuted;
+  private int guessesInFlight;
 
   /** With 0, any table will do until one has answered. */
-  TablePin(long tableId) {
+  TablePin(long tableId, Map<Long, KnownFamilies> latest) {
     this.tableId = tableId;
+    this.latest = latest;
   }
 
   boolean allows(long table) {
@@ -28,24 +41,74 @@ final class TablePin {
     return tableId > table;
   }
 
-  /** The servers' token for the families, or 0, which asks for one. */
-  long familySet() {
-    return familySet;
+  /** What an attempt is sent with. It must then be {@link #ended}. */
+  KnownFamilies familiesFor(Attempt attempt) {
+    return isAnswered ? families : guessFor(attempt);
+  }
+
+  /** Whether it was answered, refused or lost. An answer is first {@linkplain #accept accepted}. */
+  void ended(Attempt attempt) {
+    if (!isAnswered) {
+      uncount(attempt);
+    }
   }
 
   /** Takes in an answer, unless it comes from another table than an earlier one did. */
-  boolean accept(long table, Message answer) {
-    if (familySet == 0) {
-      pinTo(table, answer);
+  boolean accept(Attempt attempt, Message answer) {
+    if (!isAnswered) {
+      pinTo(attempt.tableId(), answer);
     }
-    return allows(table);
+    return allows(attempt.tableId());
+  }
+
+  /** Takes in a {@code FAMILIES_CHANGED}, and says whether the next attempt will know more. */
+  synchronized boolean learn(Attempt refused, Refusal refusal) {
+    uncount(refused);
+    var news = KnownFamilies.of(refused.tableId(), refusal.getFamilies());
+    if (refusal.hasFamilies() && news.isNewerThan(families)) {
+      share(news);
+      // An answer that is still on its way may come from a family that has gone since.
+      isGuessRefuted = guessesInFlight > 0 && !news.hasAllOf(families);
+      if (isAnswered) {
+        families = families.followedBy(news);
+      } else if (!isGuessRefuted) {
+        families = news;
+      }
+    }
+    return families.token() != refused.familySet;
+  }
+
+  private synchronized KnownFamilies guessFor(Attempt attempt) {
+    long table = attempt.tableId();
+    if (!isAnswered && families.table() != table) {
+      families = latest.getOrDefault(table, KnownFamilies.unnamed(table, 0));
+    }
+    attempt.isGuess = !isGuessRefuted;
+    guessesInFlight += attempt.isGuess ? 1 : 0;
+    return families;
+  }
+
+  private synchronized void uncount(Attempt attempt) {
+    guessesInFlight -= attempt.isGuess ? 1 : 0;
+    attempt.isGuess = false;
   }
 
   private synchronized void pinTo(long table, Message answer) {
-    if (familySet == 0 && allows(table)) {
-      tableId = table;
-      familySet = familySetIn(answer);
+    if (isAnswered || !allows(table)) {
+      return;
     }
+    if (answer instanceof ScanReply page && page.hasFamilies()) {
+      families = KnownFamilies.of(table, page.getFamilies());
+      share(families);
+    } else if (families.table() != table || families.token() == 0) {
+      families = KnownFamilies.unnamed(table, familySetIn(answer));
+    }
+    tableId = table;
+    isAnswered = true;
+  }
+
+  private void share(KnownFamilies news) {
+    latest.merge(news.table(), news, (known, told) -> told.isNewerThan(known) ? told : known);
   }
 
   private static long familySetIn(Message answer) {

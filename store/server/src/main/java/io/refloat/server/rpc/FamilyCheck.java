@@ -1,8 +1,10 @@
 package io.refloat.server.rpc;
 
+import io.refloat.protocol.data.DroppedFamilies;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.shard.model.FamilySet;
 import io.refloat.shard.model.Selection;
+import java.util.Set;
 
 /** Keeps a read to the families with which its sender's work began. */
 record FamilyCheck(HostedShard shard, FamilySet pinned) {
@@ -13,7 +15,9 @@ record FamilyCheck(HostedShard shard, FamilySet pinned) {
   }
 
   /** Asked after the read. A family that is there now was there all along, as none comes back. */
-  boolean fails(Selection selection) {
-    return selection.selectsDropped(pinned, shard.schema());
+  boolean fails(Selection selection, DroppedFamilies dropped) {
+    return (dropped.getNamesCount() > 0
+            && selection.selectsAnyOf(Set.copyOf(dropped.getNamesList())))
+        || selection.selectsDropped(pinned, shard.schema());
   }
 }

@@ -2,6 +2,8 @@ package io.refloat.server.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -17,6 +19,7 @@ import io.refloat.server.wal.ReadLease;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ScanSpec;
+import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,14 +47,18 @@ public final class ReadHandler {
 
   private final HostedShards shards;
   private final ReadLease lease;
+  private final VersionGate version;
 
-  public ReadHandler(HostedShards shards, ReadLease lease) {
+  public ReadHandler(HostedShards shards, ReadLease lease, VersionGate version) {
+    this.version = version;
     this.shards = shards;
     this.lease = lease;
   }
 
   RowOperations<Got, ReadReply> of(ReadRequest request) {
-    return new Gets(request.getGetsList());
+    return new Gets(
+        request.getGetsList(),
+        new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9)));
   }
 
   RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
@@ -83,7 +90,7 @@ public final class ReadHandler {
     return ScanReply.newBuilder().setRefusal(refusal).build();
   }
 
-  private Got get(Get get, ReadScope scope) {
+  private Got get(Get get, FamilyNews news, ReadScope scope) {
     try {
       RequestWire.requireKnown(get);
       byte[] key = RequestWire.row(get.getRow());
@@ -91,11 +98,20 @@ public final class ReadHandler {
       return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
         case OwnershipCheck.Here here -> {
+          Refusal changed =
+              news.refusalOf(
+                  here.hosted().schema(),
+                  get.hasFamilySet(),
+                  get.getFamilySet(),
+                  get.hasDroppedFamilies());
+          if (changed != null) {
+            yield refused(changed);
+          }
           var families = FamilyCheck.of(here.hosted(), get.hasFamilySet(), get.getFamilySet());
           var row =
               ReplyWire.row(here.shard().getCuttingColumns(key, selection, REPLY_BYTES, scope));
           checkFits(row.getSerializedSize());
-          yield families.fails(selection)
+          yield families.fails(selection, get.getDroppedFamilies())
               ? refused(RequestRefusals.FAMILY_DROPPED)
               : Got.newBuilder().setRow(row).setFamilySet(families.pinned().token()).build();
         }
@@ -111,14 +127,31 @@ public final class ReadHandler {
       return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
         case OwnershipCheck.Here here -> {
+          Schema schema = here.hosted().schema();
+          Refusal changed =
+              new FamilyNews(false)
+                  .refusalOf(
+                      schema,
+                      request.hasFamilySet(),
+                      request.getFamilySet(),
+                      request.hasDroppedFamilies());
+          if (changed != null) {
+            yield refuse(changed);
+          }
           var families =
               FamilyCheck.of(here.hosted(), request.hasFamilySet(), request.getFamilySet());
           ScanReply page =
               ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
           checkFits(page.getSerializedSize());
-          yield families.fails(scan.selection())
+          var reply = page.toBuilder().setFamilySet(families.pinned().token());
+          if (request.hasFamilySet()
+              && request.getFamilySet() == 0
+              && version.allows(ClusterVersion.V9)) {
+            reply.setFamilies(FamilyNews.of(schema));
+          }
+          yield families.fails(scan.selection(), request.getDroppedFamilies())
               ? refuse(RequestRefusals.FAMILY_DROPPED)
-              : page.toBuilder().setFamilySet(families.pinned().token()).build();
+              : reply.build();
         }
       };
     } catch (RuntimeException e) {
@@ -224,8 +257,10 @@ public final class ReadHandler {
 
   private final class Gets extends ConfirmedReads<Got, ReadReply> {
     private final List<Get> gets;
+    private final FamilyNews news;
 
-    Gets(List<Get> gets) {
+    Gets(List<Get> gets, FamilyNews news) {
+      this.news = news;
       this.gets = gets;
     }
 
@@ -251,7 +286,7 @@ public final class ReadHandler {
 
     @Override
     public Supplier<Got> begin(int index, ReadScope scope) {
-      return begun(get(gets.get(index), scope), scope);
+      return begun(get(gets.get(index), news, scope), scope);
     }
 
     @Override

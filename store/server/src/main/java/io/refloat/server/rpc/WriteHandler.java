@@ -3,6 +3,8 @@ package io.refloat.server.rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.Outcome;
@@ -23,6 +25,7 @@ import io.refloat.shard.model.Outcome.Invalid;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class WriteHandler {
   private final HostingContext host;
   private final MaintenanceScheduler upkeep;
   private final ReadLease lease;
+  private final VersionGate version;
   private final TransitTime transit;
 
   public WriteHandler(
@@ -43,7 +47,9 @@ public final class WriteHandler {
       HostingContext host,
       MaintenanceScheduler upkeep,
       ReadLease lease,
-      long incarnation) {
+      long incarnation,
+      VersionGate version) {
+    this.version = version;
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
@@ -82,7 +88,8 @@ public final class WriteHandler {
     return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
-  private Supplier<Outcome> begin(WriteRequest request, int index, ReadScope scope) {
+  private Supplier<Outcome> begin(
+      WriteRequest request, int index, FamilyNews news, ReadScope scope) {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
@@ -93,6 +100,19 @@ public final class WriteHandler {
           shards, request.getChanges(index).getShardId(), change.row())) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
         case OwnershipCheck.Here here -> {
+          var sent = request.getChanges(index);
+          Refusal changed =
+              news.refusalOf(
+                  here.hosted().schema(),
+                  sent.hasFamilySet(),
+                  sent.getFamilySet(),
+                  sent.hasDroppedFamilies());
+          if (changed != null) {
+            yield refusing(changed);
+          }
+          if (sent.getDroppedFamilies().getNamesCount() > 0) {
+            change.requireNoneOf(Set.copyOf(sent.getDroppedFamilies().getNamesList()));
+          }
           Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
           Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
           yield overload == null
@@ -150,8 +170,10 @@ public final class WriteHandler {
 
   private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
     private final WriteRequest request;
+    private final FamilyNews news;
 
     ChangeBatch(WriteRequest request) {
+      news = new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9));
       this.request = request;
     }
 
@@ -180,7 +202,7 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, index, scope);
+      return WriteHandler.this.begin(request, index, news, scope);
     }
 
     @Override

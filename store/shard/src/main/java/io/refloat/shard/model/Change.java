@@ -1,6 +1,8 @@
 package io.refloat.shard.model;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,7 @@ public record Change(
     if (!schema.hasDroppedAnyOf(pinned)) {
       return;
     }
-    Stream.concat(familiesOfCondition(), mutations.stream().flatMap(Change::familyOf))
+    namedFamilies()
         .filter(name -> schema.has(name) && !schema.hasKept(name, pinned))
         .findFirst()
         .ifPresent(
@@ -64,6 +66,19 @@ public record Change(
                       + name
                       + "' is not one with which this work began: it was added since");
             });
+  }
+
+  /** The same, by the names of those that its work has seen dropped. */
+  public void requireNoneOf(Set<String> dropped) {
+    Optional<String> used = namedFamilies().filter(dropped::contains).findFirst();
+    if (used.isPresent()) {
+      throw new InvalidRequestException(
+          "family '" + used.get() + "' has been dropped since this work began");
+    }
+  }
+
+  private Stream<String> namedFamilies() {
+    return Stream.concat(familiesOfCondition(), mutations.stream().flatMap(Change::familyOf));
   }
 
   private Stream<String> familiesOfCondition() {

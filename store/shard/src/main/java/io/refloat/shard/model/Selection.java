@@ -1,6 +1,7 @@
 package io.refloat.shard.model;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +55,13 @@ public record Selection(
     return schema.hasDroppedAnyOf(earlier)
         && ((families.isEmpty() && columns.isEmpty())
             || !namedFamilies().allMatch(name -> schema.hasKept(name, earlier)));
+  }
+
+  /** Whether it would select a family of any of these names. */
+  public boolean selectsAnyOf(Set<String> names) {
+    return !names.isEmpty()
+        && ((families.isEmpty() && columns.isEmpty())
+            || namedFamilies().anyMatch(name -> name.isEmpty() || names.contains(name)));
   }
 
   /** The empty name, which stands for every family, may be among them. */

@@ -5,20 +5,30 @@ import static io.refloat.client.OperationRequest.alterTable;
 import static io.refloat.client.OperationRequest.dropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Cells;
+import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.data.WriteRequest;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table or family is dropped, and perhaps made again, in the middle of some work. */
 class NamesakeTest {
@@ -106,6 +116,94 @@ class NamesakeTest {
           cluster.create("t", 2);
           assertFails(Code.NOT_FOUND, () -> pinned.write(put("f")));
           assertThat(table.get("f")).isEmpty();
+        });
+  }
+
+  @Test
+  void aFamilyThatWasOnlyAddedIsServedAfterAnotherIsDropped() {
+    PlainCluster.run(
+        cluster -> {
+          Table pinned = cluster.create("t", 1).pinned();
+          add(cluster, "unused");
+          pinned.write(put("0"));
+          drop(cluster, "unused");
+          add(cluster, "added");
+
+          pinned.write(RowChange.of("0").put("added", "q", "v"));
+
+          assertThat(pinned.get(copyFromUtf8("0"), Cells.NEWEST.family("added"))).isPresent();
+        });
+  }
+
+  @Test
+  void workKeepsToAFamilyThatWasAddedAfterItBegan() {
+    PlainCluster.run(
+        cluster -> {
+          Table pinned = cluster.create("t", 1).pinned();
+          assertThat(pinned.scan(Scan.all())).isEmpty();
+          add(cluster, "late");
+          pinned.write(RowChange.of("0").put("late", "q", "v"));
+          drop(cluster, "late");
+          pinned.write(put("0"));
+          add(cluster, "late");
+
+          assertFails(Code.INVALID, () -> pinned.write(RowChange.of("1").put("late", "q", "v")));
+          assertFails(
+              Code.ABORTED, () -> pinned.get(copyFromUtf8("0"), Cells.NEWEST.family("late")));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeThatIsHeldUpReachesNoNamesakeOfWhatItsBatchHasWritten(boolean isFirstBatch) {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 2);
+          var node = cluster.simulation.node("held-up");
+          var release = new CompletableFuture<Boolean>();
+          Network holding =
+              Reflection.newProxy(
+                  Network.class,
+                  (_, method, arguments) -> {
+                    Callable<Object> call = () -> method.invoke(node.network(), arguments);
+                    return method.getName().equals("call")
+                            && arguments[2] instanceof WriteRequest write
+                            && write.getChangesList().stream()
+                                .anyMatch(it -> it.getRow().equals(copyFromUtf8("ff")))
+                        ? release.thenCompose(
+                            _ -> (CompletableFuture<?>) assertDoesNotThrow(call::call))
+                        : call.call();
+                  });
+          Table table =
+              RefloatClient.connect(
+                      List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, holding, node)
+                  .table("t");
+          if (!isFirstBatch) {
+            table.writeAll(List.of(put("0"), put("f")));
+          }
+
+          var batch = table.writeAllAsync(List.of(put("00"), put("ff")));
+          batch.getFirst().join();
+          drop(cluster, "f");
+          add(cluster, "f");
+          release.complete(true);
+
+          assertThatThrownBy(batch.getLast()::join).hasMessageContaining("family 'f'");
+          assertThat(table.scan(Scan.all())).isEmpty();
+        });
+  }
+
+  @Test
+  void workThatBeginsAfterAFamilyWasMadeAgainUsesTheNewOne() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = filled(cluster);
+          drop(cluster, "f");
+          add(cluster, "f");
+
+          table.writeAll(List.of(put("1"), put("e"), put("1")));
+
+          assertThat(table.scan(Scan.all()).stream()).hasSize(2);
         });
   }
 

@@ -1,0 +1,46 @@
+package io.refloat.client.routing;
+
+import io.refloat.protocol.FamilyTokens;
+import io.refloat.protocol.data.DroppedFamilies;
+import io.refloat.protocol.data.NamedFamilies;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some work knows of a table's families.
+ *
+ * @param token the servers' token for them, or 0, which asks for one
+ * @param dropped null if the servers have told no names, as before cluster version 9
+ */
+record KnownFamilies(
+    long table, long token, Map<String, Integer> ids, @Nullable DroppedFamilies dropped) {
+  static KnownFamilies unnamed(long table, long token) {
+    return new KnownFamilies(table, token, Map.of(), null);
+  }
+
+  static KnownFamilies of(long table, NamedFamilies named) {
+    return new KnownFamilies(
+        table, named.getFamilySet(), named.getIdsMap(), DroppedFamilies.getDefaultInstance());
+  }
+
+  boolean isNewerThan(KnownFamilies other) {
+    return table == other.table && FamilyTokens.isNewer(token, other.token);
+  }
+
+  boolean hasAllOf(KnownFamilies earlier) {
+    return ids.entrySet().containsAll(earlier.ids.entrySet());
+  }
+
+  /** The newer families, for work that remembers which of its own have gone. */
+  KnownFamilies followedBy(KnownFamilies newer) {
+    var gone = new TreeSet<>(ids.keySet());
+    gone.removeIf(name -> Objects.equals(ids.get(name), newer.ids.get(name)));
+    if (dropped != null) {
+      gone.addAll(dropped.getNamesList());
+    }
+    return new KnownFamilies(
+        table, newer.token, newer.ids, DroppedFamilies.newBuilder().addAllNames(gone).build());
+  }
+}
