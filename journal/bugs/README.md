@@ -266,3 +266,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL2 (N15), CL4, CL5, DA1, RC4 | [A scan ended normally with rows missing, repeated or out of order](scan-ended-normally-with-wrong-rows.md) | fixed |
 | CL1 (N1), CL11, CL12, CL18 | [What a caller did with a future or a thread changed what the client sent](callers-futures-steered-a-batch.md) | fixed |
 | CL3 (N13), CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |
+| CO1 | [A table of milliseconds lost versions after the time went back](milliseconds-lost-versions-behind-the-floor.md) | fixed |
+| PC18 | [A plain and a bulk import made different tables](two-imports-differed.md) | fixed |

@@ -75,6 +75,10 @@ final class ScanInstant {
     }
   }
 
+  boolean followsFirstPiece() {
+    return firstPiece != null;
+  }
+
   Sequence chosen() {
     return new Sequence(epoch, counter);
   }

@@ -181,7 +181,7 @@ public final class Shard {
             });
     // The time of a first piece may be one that this server's will not reach for long.
     if (instant.isSpoiled(contents.current().files(), host.agreed().micros())
-        || (scan.after() != null && !horizons.tryToCover(instant.expiry()))) {
+        || (instant.followsFirstPiece() && !horizons.tryToCover(instant.expiry()))) {
       return Page.ROW_CHANGED;
     }
     cover(instant.expiry(), scope);

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Schema;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -19,10 +20,35 @@ final class TimestampPicker {
   /** So that a wide row that is busy is not read for each of its puts. */
   private static final int ROWS_REMEMBERED = 16;
 
+  /** A little over a millisecond, so that the time catches up with a shard that is always busy. */
+  private static final long SHARED_FOR_MICROS = 1_100;
+
   private final WriteHistory history;
 
   /** The last timestamps of some rows, while the floor is ahead. The least recent comes first. */
-  private final SequencedMap<ByteBuffer, Long> lastOfRow = new LinkedHashMap<>();
+  private final SequencedMap<ByteBuffer, Picked> lastOfRow = new LinkedHashMap<>();
+
+  private Picked highest = Picked.earlier(-1);
+
+  /** A timestamp, and the time at which its millisecond was first given out. */
+  private record Picked(long micros, long sinceMicros) {
+    static Picked earlier(long micros) {
+      return new Picked(micros, -SHARED_FOR_MICROS);
+    }
+
+    /**
+     * Where timestamps are rounded, only changes that are close in time may share a millisecond.
+     */
+    Picked next(Schema schema, long nowMicros) {
+      long next = Math.max(nowMicros, micros + 1);
+      if (schema.roundedDown(next) > micros) {
+        return new Picked(next, nowMicros);
+      }
+      return Math.abs(nowMicros - sinceMicros) < SHARED_FOR_MICROS
+          ? new Picked(next, sinceMicros)
+          : new Picked(schema.nextAbove(micros), nowMicros);
+    }
+  }
 
   /** The timestamps between the clock and the shard's floor, both included. */
   record Lead(long fromMicros, long throughMicros) {}
@@ -45,19 +71,33 @@ final class TimestampPicker {
    *
    * @param rowFloor as {@link ReadSet#rowFloor}
    */
-  long pick(Change change, long nowMicros, long rowFloor) {
+  long pick(Change change, Schema schema, long nowMicros, long rowFloor) {
     long floor = history.pickedTimestamp();
-    if (!isFloorAheadOf(nowMicros)) {
+    if (schema.roundedDown(floor) != schema.roundedDown(highest.micros())) {
+      highest = Picked.earlier(floor);
+    }
+    var last = new Picked(floor, highest.sinceMicros());
+    boolean byRow = isFloorAheadOf(nowMicros);
+    if (!byRow) {
       lastOfRow.clear();
-    } else if (change.needsPickedTimestamp()) {
+    }
+    Picked next;
+    if (byRow && change.needsPickedTimestamp()) {
       ByteBuffer row = ByteBuffer.wrap(change.row());
-      floor = Math.min(floor, Objects.requireNonNullElse(lastOfRow.remove(row), rowFloor));
-      lastOfRow.put(row, Math.max(nowMicros, floor + 1));
+      Picked found =
+          rowFloor >= schema.roundedDown(floor)
+              ? last
+              : Picked.earlier(rowFloor < nowMicros ? -1 : rowFloor);
+      next = Objects.requireNonNullElse(lastOfRow.remove(row), found).next(schema, nowMicros);
+      lastOfRow.put(row, next);
       if (lastOfRow.size() > ROWS_REMEMBERED) {
         lastOfRow.pollFirstEntry();
       }
+    } else {
+      next = last.next(schema, nowMicros);
     }
-    return Math.max(nowMicros, floor + 1);
+    highest = next.micros() > floor ? next : highest;
+    return next.micros();
   }
 
   private boolean isFloorAheadOf(long nowMicros) {

@@ -282,7 +282,7 @@ final class WritePath {
     Expiry expiry = horizons.expiry();
     change.requirePinnedFamilies(expiry.schema());
     ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));
-    long timestamp = timestamps.pick(change, now, read.rowFloor());
+    long timestamp = timestamps.pick(change, expiry.schema(), now, read.rowFloor());
     var builder =
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
     horizons.cover(expiry);

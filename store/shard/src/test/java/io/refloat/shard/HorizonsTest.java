@@ -21,6 +21,9 @@ import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FormerLimits;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.RowPosition;
+import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -203,6 +206,23 @@ class HorizonsTest {
 
     assertThat(shard.read("young")).hasSize(1);
     assertThatThrownBy(() -> shard.read("old")).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void norDoesItSayThatTheRowOfAScanInPiecesHasChanged() {
+    shard.write("r", put("f:z", "expires"));
+    cluster.moveClock(2 * AGE);
+    shard.write("r", put("f:a", "v"));
+    shard.shard().stopWrites();
+    var rest =
+        new ScanSpec(
+            new KeyRange(bytes("r"), bytes("s")),
+            EVERYTHING,
+            new RowPosition(1, bytes("a"), 0, 0, 0, 0),
+            1,
+            1 << 20);
+
+    assertThatThrownBy(() -> shard.shard().scan(rest)).isInstanceOf(CancellationException.class);
   }
 
   private void hideAndGoBack(String row) {

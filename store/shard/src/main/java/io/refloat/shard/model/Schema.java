@@ -81,6 +81,11 @@ public final class Schema {
     return wholeMillis ? micros - Math.floorMod(micros, 1_000) : micros;
   }
 
+  /** The lowest timestamp that the table can hold and that is above {@code micros}. */
+  public long nextAbove(long micros) {
+    return roundedDown(micros) + (wholeMillis ? 1_000 : 1);
+  }
+
   /** Every family, in order of id. */
   public List<FamilySpec> families() {
     return List.copyOf(byId.values());

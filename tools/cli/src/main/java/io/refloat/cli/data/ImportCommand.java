@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -96,8 +97,13 @@ public final class ImportCommand extends ClientCommand {
     try (var spool = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
       output().progress("reading");
       System.in.transferTo(Channels.newOutputStream(spool));
-      long cells = read(linesOf(spool, target), "checking", _ -> {});
-      write(client.table(table).pinnedTo(target.id()), linesOf(spool, target), cells);
+      long cells;
+      LongPredicate replaced;
+      try (var columns = new RepeatedColumns(spool.size())) {
+        cells = read(linesOf(spool, target), "checking", columns::add);
+        replaced = columns.replaced();
+      }
+      write(client.table(table).pinnedTo(target.id()), linesOf(spool, target), cells, replaced);
       return cells;
     }
   }
@@ -128,19 +134,28 @@ public final class ImportCommand extends ClientCommand {
   }
 
   /** One batch at a time, which keeps two lines for the same cell in their order. */
-  private void write(Table target, CellLines lines, long total) throws IOException {
+  private void write(Table target, CellLines lines, long total, LongPredicate replaced)
+      throws IOException {
+    boolean isPinned = false;
     for (long written = 0; written < total; ) {
       output().progress("imported %,d of %,d cells".formatted(written, total));
       var batch = new LinkedHashMap<ByteString, RowChange>();
       // The first cell goes alone, so that all others are sent with the families pinned.
-      int most = written == 0 ? 1 : BATCH_CELLS;
-      int cells = 0;
+      int mostRows = isPinned ? BATCH_CELLS : 1;
+      isPinned = true;
+      long cells = 0;
       CellLines.Line line;
-      for (int bytes = 0;
-          cells < most && bytes < BATCH_BYTES && (line = lines.next()) != null;
-          bytes += line.bytes()) {
-        line.addTo(batch.computeIfAbsent(line.row(), RowChange::of));
-        cells++;
+      for (int added = 0, bytes = 0;
+          batch.size() < mostRows
+              && added < BATCH_CELLS
+              && bytes < BATCH_BYTES
+              && (line = lines.next()) != null;
+          cells++) {
+        if (!replaced.test(written + cells)) {
+          line.addTo(batch.computeIfAbsent(line.row(), RowChange::of));
+          added++;
+          bytes += line.bytes();
+        }
       }
       try {
         target.writeAll(List.copyOf(batch.values()));

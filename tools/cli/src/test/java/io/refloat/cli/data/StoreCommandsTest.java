@@ -118,6 +118,20 @@ class StoreCommandsTest {
   }
 
   @Test
+  void ofLinesForOneColumnWithoutATimestampOnlyTheLastIsImported() {
+    succeed("table create repeated --family m,versions=5");
+
+    importInto("repeated", "r\tm:q\tone\nr\tm:q\ttimed\t@7\nr\tm:q\ttwo\nr\tm:q\tthree\n");
+
+    assertThat(
+            succeed("scan repeated --tsv --versions 5")
+                .out()
+                .lines()
+                .map(it -> it.split("\t", -1)[2]))
+        .containsExactly("three", "timed");
+  }
+
+  @Test
   void whatWasImportedIsScannedBackThroughOperationsAndARestartOfEverything() throws IOException {
     succeed("table create bulk --family m --shards 4");
     String cells =
