@@ -3,8 +3,6 @@ package io.refloat.client;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.refloat.client.RefloatException.Code;
-import io.refloat.client.RefloatException.Effect;
 import io.refloat.protocol.BlockingCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -136,7 +134,7 @@ public final class Table {
     var failures = new TreeMap<Integer, RefloatException>();
     var left = new CompletableFuture<Boolean>();
     Table sender = awaited().pinned().alsoAbandoningWritesWhen(left);
-    var batch = Suppliers.memoize(() -> new WriteBatch(changes, sender::sendAll));
+    Supplier<WriteBatch> batch = Suppliers.memoize(() -> new WriteBatch(changes, sender::sendAll));
     try {
       for (var outcome : BlockingCaller.sendAll(() -> batch.get().outcomes())) {
         try {
@@ -300,25 +298,6 @@ public final class Table {
   private static List<Change> within(Duration time, List<Change> changes) {
     int millis = (int) Math.min(Math.max(time.toMillis(), 1), Integer.MAX_VALUE);
     return changes.stream().map(it -> it.toBuilder().setTimeoutMillis(millis).build()).toList();
-  }
-
-  private CompletableFuture<WriteResult> sendAfter(
-      CompletableFuture<WriteResult> before, Change change) {
-    return before
-        .handle((result, failure) -> Optional.ofNullable(failure))
-        .thenCompose(
-            failure -> {
-              RefloatException earlier =
-                  failure.map(f -> RefloatException.from(f, true)).orElse(null);
-              if (earlier == null
-                  || (earlier.code() == Code.INVALID && earlier.effect() == Effect.NONE)) {
-                return send(change);
-              }
-              // This change is not at fault, and the one after it must not take it to be.
-              Code code = earlier.code() == Code.INVALID ? Code.ABORTED : earlier.code();
-              throw new RefloatException(
-                  code, Effect.NONE, "not sent, because an earlier change to its row failed");
-            });
   }
 
   private CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
