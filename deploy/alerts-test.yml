@@ -48,3 +48,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "The coordinator's snapshots keep failing, so its restart takes ever longer"}
+  - name: a list of the revoked that stays bad raises a ticket
+    interval: 1m
+    input_series:
+      - series: refloat_credentials_trouble{instance="a",part="revoked"}
+        values: 1x5
+    alert_rule_test:
+      - alertname: RefloatCredentialsNotTakenUp
+        eval_time: 1m
+      - alertname: RefloatCredentialsNotTakenUp
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, part: revoked}
+            exp_annotations: {summary: "a cannot take up a part of its credentials: revoked"}

@@ -134,6 +134,11 @@ groups:
         expr: refloat_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: RefloatCredentialsNotTakenUp
+        expr: refloat_credentials_trouble > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot take up a part of its credentials: {{ $labels.part }}"}
       - alert: RefloatAccessDenied
         expr: increase(refloat_access_denied_total[10m]) > 0
         for: 15m

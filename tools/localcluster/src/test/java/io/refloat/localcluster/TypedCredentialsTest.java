@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.TlsCredentials;
+import io.refloat.protocol.security.TlsCredentials.Part;
 import io.refloat.protocol.security.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,54 @@ class TypedCredentialsTest {
     Files.writeString(list(), "earlier\n");
     assertThat(running.renew()).isTrue();
     assertThat(running.revoked()).containsExactly("earlier");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TlsFiles.AUTHORITIES, TlsFiles.CERTIFICATE, TlsFiles.KEY})
+  void aHolderIsRevokedThoughAnotherFileIsDamaged(String file) throws IOException {
+    TlsCredentials running = TlsCredentials.read(folder());
+    Files.writeString(folder().resolve(file), "");
+    Files.writeString(list(), "alice\n");
+
+    running.look();
+
+    assertThat(running.revoked()).containsExactly("alice");
+    assertThat(running.hasTroubleWith(Part.CERTIFICATE)).isTrue();
+    assertThat(running.hasTroubleWith(Part.REVOKED)).isFalse();
+  }
+
+  @Test
+  void aListThatNamesTheNodeItselfStillShutsOutTheOthers() throws IOException {
+    TlsCredentials running = TlsCredentials.read(folder());
+    Files.writeString(list(), "alice\nnode\n");
+
+    running.look();
+
+    assertThat(running.revoked()).containsExactly("alice");
+    assertThat(running.hasTroubleWith(Part.REVOKED)).isTrue();
+    assertThatThrownBy(() -> TlsCredentials.read(folder()).requireFitForNode())
+        .hasMessageContaining("own holder");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCertificateIsRenewedThoughTheListIsBad(boolean isReadable) throws IOException {
+    TlsCredentials running = TlsCredentials.read(folder());
+    Instant before = running.expiry();
+    new CertificateAuthority(root).issue(running.holder(), List.of(), Duration.ofHours(1));
+    if (isReadable) {
+      Files.writeString(list(), "old laptop\n");
+    } else {
+      Files.createSymbolicLink(list(), root.resolve("not-mounted"));
+    }
+
+    running.look();
+
+    assertThat(running.expiry()).isBefore(before);
+    assertThat(running.hasTroubleWith(Part.REVOKED)).isTrue();
+    Files.delete(list());
+    running.look();
+    assertThat(running.hasTroubleWith(Part.REVOKED)).isFalse();
   }
 
   @Test

@@ -76,9 +76,26 @@ public record RevokedList(Set<String> names, Optional<String> mistake) {
     return true;
   }
 
+  /** One that cannot be read is a list with a mistake. */
+  static RevokedList in(Path folder) {
+    try {
+      return read(folder.resolve(TlsFiles.REVOKED));
+    } catch (IOException e) {
+      return new RevokedList(Set.of(), Optional.of(e.toString()));
+    }
+  }
+
   /** What holds once this replaces {@code earlier}. A list with a mistake lets nobody back in. */
   Set<String> replacing(Set<String> earlier) {
     return mistake.isEmpty() ? names : Set.copyOf(Sets.union(names, earlier));
+  }
+
+  /** Nodes often share a name, and would all shut each other out. */
+  void requireWithout(String own, Path folder) {
+    if (names.contains(own)) {
+      throw TlsFiles.unusable(
+          folder.resolve(TlsFiles.REVOKED), "it names this certificate's own holder, " + own);
+    }
   }
 
   void requireUnderstood(Path folder) {

@@ -2,6 +2,7 @@ package io.refloat.protocol.security;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Sets;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
@@ -13,6 +14,8 @@ import io.refloat.protocol.text.TextLines;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,19 +42,26 @@ public final class TlsCredentials {
   /** Half of the 5 s that are promised, since a look is lost when its connection closes. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(2_500);
 
+  /** What a folder holds. Each is taken up whatever is wrong with the other. */
+  public enum Part {
+    CERTIFICATE,
+    REVOKED
+  }
+
   private final AtomicReference<@Nullable Channel> looker = new AtomicReference<>();
   private final Path folder;
   private volatile Contexts latest;
   private volatile Set<String> revoked;
-  private String lastComplaint = "";
+  private final Map<Part, String> complaints = new EnumMap<>(Part.class);
   private volatile boolean watched;
   private final Revocation revocation = new Revocation(this::revoked);
 
   private TlsCredentials(Path folder) {
     this.folder = folder.toAbsolutePath();
     this.latest = contextsOf(TlsFiles.read(folder));
-    this.revoked = latest.files.revoked().names();
-    latest.files.revoked().requireUnderstood(folder);
+    RevokedList list = RevokedList.in(folder);
+    list.requireUnderstood(folder);
+    this.revoked = list.names();
   }
 
   /** Reads the {@link TlsFiles} in {@code folder}, or throws {@link IllegalArgumentException}. */
@@ -61,39 +71,80 @@ public final class TlsCredentials {
 
   /**
    * Uses the files as they are now for new connections, ends those of holders who are now revoked,
-   * and says whether the files had changed. If it throws, the old ones stay in use. A list of the
-   * revoked that has a bad line throws too, but only after its other lines have taken effect.
+   * and says whether the files had changed. If something cannot be used it throws, but only after
+   * all the rest has taken effect.
    */
   public synchronized boolean renew() {
+    boolean changed = takeUpFiles();
+    if (!complaints.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", complaints.values()));
+    }
+    return changed;
+  }
+
+  /** Like {@link #renew}, but logs what came of it, and each complaint only once. */
+  public synchronized void look() {
+    Set<String> logged = Set.copyOf(complaints.values());
+    if (takeUpFiles()) {
+      log.info(
+          "Using new credentials, which expire at {} and shut out {}",
+          expiry(),
+          TextLines.visible(revoked.toString()));
+    }
+    for (String complaint : complaints.values()) {
+      if (!logged.contains(complaint)) {
+        log.warn(
+            "Keeping the credentials that were read before: {}",
+            TextLines.visible(complaint + ". Shut out are " + revoked));
+      }
+    }
+  }
+
+  /** Whether the last look could not take up all of that part. */
+  public synchronized boolean hasTroubleWith(Part part) {
+    return complaints.containsKey(part);
+  }
+
+  /** The certificate comes first, since the list may name the holder that it replaces. */
+  private boolean takeUpFiles() {
+    TlsFiles filesBefore = latest.files;
+    Set<String> revokedBefore = revoked;
+    RevokedList list = RevokedList.in(folder);
+    attempt(Part.CERTIFICATE, () -> takeUpCertificate(list));
+    attempt(Part.REVOKED, () -> takeUpRevoked(list));
+    return !latest.files.equals(filesBefore) || !revoked.equals(revokedBefore);
+  }
+
+  private void attempt(Part part, Runnable takeUp) {
+    try {
+      takeUp.run();
+      complaints.remove(part);
+    } catch (IllegalArgumentException e) {
+      complaints.put(part, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void takeUpCertificate(RevokedList list) {
     TlsFiles files = TlsFiles.read(folder);
-    if (files.equals(latest.files) && revoked.equals(files.revoked().names())) {
-      return false;
+    if (files.equals(latest.files)) {
+      return;
     }
     files.requireSound(folder);
     if (files.holder().role() != holder().role()) {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }
-    revoked = files.revoked().replacing(revoked);
-    revocation.cutTheRevoked();
-    files.revoked().requireUnderstood(folder);
+    if (!files.holder().equals(holder())) {
+      list.requireWithout(files.holder().name(), folder);
+    }
     latest = contextsOf(files);
-    return true;
   }
 
-  /** Like {@link #renew}, but logs what came of it, and each complaint only once. */
-  public synchronized void look() {
-    try {
-      if (renew()) {
-        log.info("Using new credentials, which expire at {} and shut out {}", expiry(), revoked);
-      }
-      lastComplaint = "";
-    } catch (IllegalArgumentException e) {
-      String complaint = TextLines.visible(e.getMessage() + ". Shut out are " + revoked);
-      if (!complaint.equals(lastComplaint)) {
-        log.warn("Keeping the credentials that were read before: {}", complaint);
-      }
-      lastComplaint = complaint;
-    }
+  private void takeUpRevoked(RevokedList list) {
+    String own = holder().name();
+    revoked = Set.copyOf(Sets.difference(list.replacing(revoked), Set.of(own)));
+    revocation.cutTheRevoked();
+    list.requireUnderstood(folder);
+    list.requireWithout(own, folder);
   }
 
   /**
@@ -109,6 +160,7 @@ public final class TlsCredentials {
       throw notANode();
     }
     latest.files.requireSound(folder);
+    RevokedList.in(folder).requireWithout(holder().name(), folder);
   }
 
   public Path folder() {

@@ -25,10 +25,7 @@ import java.util.stream.Stream;
  * @param chain this process's own certificate, and any between it and an authority
  */
 public record TlsFiles(
-    List<X509Certificate> authorities,
-    List<X509Certificate> chain,
-    PrivateKey key,
-    RevokedList revoked) {
+    List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
   public static final String AUTHORITIES = "ca.crt";
   public static final String CERTIFICATE = "tls.crt";
   public static final String KEY = "tls.key";
@@ -42,8 +39,7 @@ public record TlsFiles(
         new TlsFiles(
             readCertificates(folder.resolve(AUTHORITIES)),
             readCertificates(folder.resolve(CERTIFICATE)),
-            readKey(folder.resolve(KEY)),
-            readRevoked(folder.resolve(REVOKED)));
+            readKey(folder.resolve(KEY)));
     X509Certificate own = files.chain.get(0);
     if (CertificateHolder.of(own).isEmpty()) {
       throw unusable(folder.resolve(CERTIFICATE), "its subject is not CN=NAME, OU=refloat-ROLE");
@@ -67,14 +63,6 @@ public record TlsFiles(
     return parse(file, CertificateUtils::getPrivateKey);
   }
 
-  private static RevokedList readRevoked(Path file) {
-    try {
-      return RevokedList.read(file);
-    } catch (IOException e) {
-      throw unusable(file, e.toString());
-    }
-  }
-
   public CertificateHolder holder() {
     return CertificateHolder.of(chain.get(0)).orElseThrow();
   }
@@ -96,10 +84,6 @@ public record TlsFiles(
     var issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
     if (authorities.stream().noneMatch(it -> it.getSubjectX500Principal().equals(issuer))) {
       throw unusable(folder, AUTHORITIES + " lacks the certificate's own authority");
-    }
-    // Nodes often share a name, and would all shut each other out.
-    if (revoked.names().contains(holder().name())) {
-      throw unusable(folder, REVOKED + " names this certificate's own holder, " + holder().name());
     }
   }
 

@@ -3,6 +3,7 @@ package io.refloat.cli.run;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.security.TlsCredentials;
 import java.time.Duration;
+import java.util.Locale;
 
 /** Takes up a node's renewed certificate while it runs, since a restart would cost a recovery. */
 final class CertificateRenewal {
@@ -22,6 +23,16 @@ final class CertificateRenewal {
             "refloat_certificate_expiry_timestamp_seconds",
             "When the certificate that this node uses will expire.",
             () -> (double) credentials.expiry().getEpochSecond());
+    for (TlsCredentials.Part part : TlsCredentials.Part.values()) {
+      environment
+          .metrics()
+          .gauge(
+              "refloat_credentials_trouble",
+              "1 while this node cannot take up that part of its folder of credentials.",
+              () -> credentials.hasTroubleWith(part) ? 1 : 0,
+              "part",
+              part.name().toLowerCase(Locale.ROOT));
+    }
     credentials.noteWatched();
     var renewal = new CertificateRenewal(credentials);
     environment.startDedicated("certificate-renewal", () -> renewal.run(environment));
