@@ -35,8 +35,8 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
   /** A request that holds only a few names and numbers. */
   static final RequestLimit QUESTION = new RequestLimit(16 << 10, 1 << 10);
 
-  /** Watches of many tables' maps. */
-  static final RequestLimit WATCHES = new RequestLimit(64 << 10, 4 << 10);
+  /** Watches of many tables' maps, or all the receipts that a client keeps. */
+  static final RequestLimit LONG_QUESTION = new RequestLimit(64 << 10, 4 << 10);
 
   /** A ping, or a chunk of a tunnel. */
   static final RequestLimit RELAYED =
@@ -52,12 +52,20 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
     this(bytes, parts, Integer.MAX_VALUE, 0);
   }
 
+  /** A client may have such a request held for many seconds. */
+  boolean isOfQuestion() {
+    return equals(QUESTION) || equals(LONG_QUESTION);
+  }
+
   static RequestLimit of(MethodDescriptor<?, ?> method) {
     if (method.getFullMethodName().equals(AdminGrpc.getSubmitMethod().getFullMethodName())) {
       return OPERATION;
     }
-    if (method.getFullMethodName().equals(AdminGrpc.getWatchMapsMethod().getFullMethodName())) {
-      return WATCHES;
+    if (method.getFullMethodName().equals(AdminGrpc.getWatchMapsMethod().getFullMethodName())
+        || method
+            .getFullMethodName()
+            .equals(AdminGrpc.getCheckReceiptsMethod().getFullMethodName())) {
+      return LONG_QUESTION;
     }
     return switch (String.valueOf(method.getServiceName())) {
       case DataGrpc.SERVICE_NAME ->

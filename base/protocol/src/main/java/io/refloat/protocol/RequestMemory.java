@@ -1,5 +1,10 @@
 package io.refloat.protocol;
 
+import io.grpc.MethodDescriptor;
+import io.refloat.protocol.security.AccessPolicy;
+import io.refloat.protocol.security.AccessRole;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +22,23 @@ final class RequestMemory {
   // Guarded by this.
   private long usedBytes;
   private boolean overdrawn;
+  private final Map<AccessRole, RequestMemory> ofQuestions = new EnumMap<>(AccessRole.class);
 
   RequestMemory(long heapBytes) {
     sharedBytes = heapBytes / 8;
     mostForOne = Math.max(heapBytes / 10, LARGEST_CHANGE_BYTES);
+  }
+
+  /**
+   * Questions have a thirty-second of the heap for each role, so that held ones keep nothing else
+   * out.
+   */
+  synchronized RequestMemory partFor(MethodDescriptor<?, ?> method) {
+    return RequestLimit.of(method).isOfQuestion()
+        ? ofQuestions.computeIfAbsent(
+            AccessPolicy.leastRoleFor(method.getFullMethodName()),
+            role -> new RequestMemory(2 * sharedBytes))
+        : this;
   }
 
   long mostForOne() {

@@ -26,6 +26,9 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
   /** Such a request is not counted, so that no flood keeps heartbeats and votes out. */
   private static final int TINY_BYTES = 1 << 10;
 
+  /** A question must also take no more of the heap than this, a part of what its stream may. */
+  private static final int TINY_HEAP_BYTES = 4 << 10;
+
   private static final Status NO_ROOM =
       Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are being answered");
 
@@ -48,7 +51,10 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
   /** For a method whose handler has no say. */
   static <Q> RequestScreen<Q> of(MethodDescriptor<Q, ?> method, RequestMemory memory) {
     return new RequestScreen<>(
-        method.getRequestMarshaller(), RequestLimit.of(method), memory, bytes -> true);
+        method.getRequestMarshaller(),
+        RequestLimit.of(method),
+        memory.partFor(method),
+        bytes -> true);
   }
 
   <R> MethodDescriptor<Screened<Q>, R> guard(MethodDescriptor<Q, R> method) {
@@ -117,7 +123,7 @@ final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
     }
     int bytes = wire.available();
     require(bytes, limit.bytes(), "bytes");
-    if (bytes <= TINY_BYTES) {
+    if (bytes <= TINY_BYTES && (!limit.isOfQuestion() || measure(wire, bytes) <= TINY_HEAP_BYTES)) {
       return Screened.HOLDS_NOTHING;
     }
     // Most requests are so short that the worst can be assumed, which saves reading them twice.

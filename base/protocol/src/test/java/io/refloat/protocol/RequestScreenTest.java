@@ -11,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.admin.CreateTable;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.calls.Asked;
@@ -185,6 +186,46 @@ class RequestScreenTest {
 
     assertThatThrownBy(screen.parse(loads.build().toByteString()).request()::get)
         .hasMessageContaining("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void heldQuestionsThatAreTinyOnlyOnTheWireAreCountedAndKeepNobodyElseOut() {
+    var memory = new RequestMemory(SMALLEST_HEAP);
+    var screen = RequestScreen.of(AdminGrpc.getLocateMethod(), memory);
+    var unknowns = UnknownFieldSet.newBuilder();
+    for (int number = 300; number < 550; number++) {
+      unknowns.addField(number, UnknownFieldSet.Field.newBuilder().addVarint(1).build());
+    }
+    ByteString padded = unknowns.build().toByteString();
+    for (int held = 0; held < 500; held++) {
+      screen.parse(padded);
+    }
+
+    assertThatThrownBy(screen.parse(padded).request()::get)
+        .hasMessageContaining("RESOURCE_EXHAUSTED");
+    assertThat(screen.parse(ByteString.EMPTY).request().get()).isNotNull();
+    for (var method :
+        List.of(MembershipGrpc.getHeartbeatMethod(), AdminGrpc.getWatchMapsMethod())) {
+      assertThat(RequestScreen.of(method, memory).parse(padded.concat(padded)).request().get())
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void asManyReceiptsAsAClientKeepsGetThrough() {
+    var request = CheckReceiptsRequest.newBuilder().setFencesKnown(1L << 40);
+    for (int i = 0; i < Limits.MAX_OPERATION_RECEIPTS; i++) {
+      request
+          .addOperationsBuilder()
+          .setId(100_000 + i)
+          .setSubmittedMicros(1L << 51)
+          .setCommitted(true);
+    }
+    var screen =
+        RequestScreen.of(AdminGrpc.getCheckReceiptsMethod(), new RequestMemory(SMALLEST_HEAP));
+
+    assertThat(screen.parse(request.build().toByteString()).request().get())
+        .isEqualTo(request.build());
   }
 
   private static ByteString selecting(int columns) {

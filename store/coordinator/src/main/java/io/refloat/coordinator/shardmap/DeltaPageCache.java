@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * dropped begins again with newer. For any thread.
  */
 final class DeltaPageCache {
-  private static final long MOST_BYTES = 256 << 20;
+  private static final long MOST_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
   private static final Duration KEPT_UNREAD = Duration.ofSeconds(10);
 
   private final Environment environment;

@@ -142,13 +142,11 @@ public final class ShardMapPublisher {
         .since(request.getTable(), request.getKnownTableId(), request.getKnownVersion())
         .thenCompose(
             news -> {
-              if (!news.isWhole()) {
-                feedFrom(news);
-              }
+              news.ifPresent(this::feedFrom);
               // A version that the table never had is from some other cluster.
-              return news.serves(request)
-                  ? completedFuture(cache.begin(news, request.getAcceptsColumns()))
-                  : wholeMap(request);
+              return news.filter(it -> it.serves(request))
+                  .map(it -> completedFuture(cache.begin(it, request.getAcceptsColumns())))
+                  .orElseGet(() -> wholeMap(request));
             });
   }
 

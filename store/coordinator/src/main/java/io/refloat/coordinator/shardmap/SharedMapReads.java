@@ -40,7 +40,7 @@ final class SharedMapReads {
   /** A table as the callers know it. The id is 0 for those who do not. */
   private record Subject(String name, long id, boolean acceptsLayers) {}
 
-  private record Read(long since, CompletableFuture<ShardMapDelta> news) {}
+  private record Read(long since, CompletableFuture<Optional<ShardMapDelta>> news) {}
 
   SharedMapReads(
       Engine<ClusterState, ClusterChange, Effect> engine,
@@ -52,15 +52,19 @@ final class SharedMapReads {
   }
 
   CompletableFuture<ShardMapDelta> whole(String table, boolean acceptsLayers) {
-    return read(new Subject(table, 0, acceptsLayers), 0);
+    return read(new Subject(table, 0, acceptsLayers), 0).thenApply(Optional::orElseThrow);
   }
 
-  /** News that goes back to {@code version} or further, or else the whole map. */
-  CompletableFuture<ShardMapDelta> since(String table, long tableId, long version) {
+  /**
+   * News that goes back to {@code version} or further. Empty if the table has another id, or no
+   * such version.
+   */
+  CompletableFuture<Optional<ShardMapDelta>> since(String table, long tableId, long version) {
     return read(new Subject(table, tableId, false), version);
   }
 
-  private synchronized CompletableFuture<ShardMapDelta> read(Subject subject, long version) {
+  private synchronized CompletableFuture<Optional<ShardMapDelta>> read(
+      Subject subject, long version) {
     Read read =
         next.getOrDefault(subject, Optional.empty())
             .map(it -> new Read(Math.min(it.since(), version), it.news()))
@@ -75,7 +79,9 @@ final class SharedMapReads {
     for (Read read = take(subject); read != null; read = take(subject)) {
       long since = read.since();
       try {
-        read.news().complete(engine.transact(it -> pick(it.state(), subject, since)).join().get());
+        read.news()
+            .complete(
+                engine.transact(it -> pick(it.state(), subject, since)).join().map(Supplier::get));
       } catch (RuntimeException e) {
         read.news().completeExceptionally(e);
       }
@@ -93,13 +99,20 @@ final class SharedMapReads {
   }
 
   /** On the core's thread. The packing, and any further slices, are left to the result's caller. */
-  private Supplier<ShardMapDelta> pick(ClusterState state, Subject subject, long since) {
+  private Optional<Supplier<ShardMapDelta>> pick(ClusterState state, Subject subject, long since) {
     TableState table = tableIn(state, subject.name());
-    long id = table.id().value();
-    if (id == subject.id() && since <= table.mapVersion()) {
-      ChangedShards changed = ChangedShards.since(since, state, table);
-      return () -> changed.pack(0);
+    if (subject.id() == 0) {
+      return Optional.of(pickWhole(state, subject, table));
     }
+    if (subject.id() != table.id().value() || since > table.mapVersion()) {
+      return Optional.empty();
+    }
+    ChangedShards changed = ChangedShards.since(since, state, table);
+    return Optional.of(() -> changed.pack(0));
+  }
+
+  private Supplier<ShardMapDelta> pickWhole(ClusterState state, Subject subject, TableState table) {
+    long id = table.id().value();
     ShardMapDelta kept =
         cache
             .whole(id)

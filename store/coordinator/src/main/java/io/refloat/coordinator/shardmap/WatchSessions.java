@@ -2,6 +2,7 @@ package io.refloat.coordinator.shardmap;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.NotActiveException;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class WatchSessions {
   private static final Duration KEPT_UNASKED = Duration.ofSeconds(10);
   private static final int REPLY_BYTES = 256 << 10;
+
+  /** For each unit of the capacity: a sixteenth of the heap in all. */
+  private static final long UNSENT_BYTES_PER_WATCH = 128;
 
   /** Answers one watch when there is news, or with none once {@code until} is complete. */
   public interface Source {
@@ -41,6 +46,7 @@ public final class WatchSessions {
   private final int capacity;
   private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
   private final AtomicInteger watches = new AtomicInteger();
+  private final AtomicLong allUnsentBytes = new AtomicLong();
 
   /** Keeps about {@code capacity} sessions and watches at most. */
   public WatchSessions(Source source, Environment environment, int capacity) {
@@ -66,8 +72,21 @@ public final class WatchSessions {
     if (session == null) {
       return completedFuture(forgotten());
     }
-    request.getWatchesMap().forEach(session::watch);
+    request.getWatchesMap().forEach((number, it) -> session.watch(number, knownFieldsOf(it)));
     return session.hold(wait);
+  }
+
+  /** A watch outlives the call for which its size was counted. */
+  private static WatchMapRequest knownFieldsOf(WatchMapRequest request) {
+    var known = request.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    if (known.hasFrom()) {
+      known.getFromBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    }
+    return known.build();
+  }
+
+  private static int bytesOf(Optional<WatchMapReply> answer) {
+    return Long.BYTES + answer.map(WatchMapReply::getSerializedSize).orElse(0);
   }
 
   private static WatchMapsReply forgotten() {
@@ -94,6 +113,7 @@ public final class WatchSessions {
     private @Nullable CompletableFuture<WatchMapsReply> held;
     private Environment.Alarm expiry = () -> {};
     private long sent;
+    private long unsentBytes;
     private boolean ended;
 
     Session(long id) {
@@ -162,6 +182,7 @@ public final class WatchSessions {
         watches.addAndGet(-open.size());
         open.clear();
         unsent.clear();
+        countUnsent(-unsentBytes);
       }
       sessions.remove(id, this);
       calledOff.forEach(until -> until.complete(true));
@@ -173,11 +194,24 @@ public final class WatchSessions {
     /** Another thread replies, and takes along whatever else has been answered by then. */
     private synchronized void answered(long number, Optional<WatchMapReply> answer) {
       if (!ended) {
-        unsent.put(number, answer);
+        Optional<WatchMapReply> kept = hasRoomFor(answer) ? answer : Optional.empty();
+        unsent.put(number, kept);
+        countUnsent(bytesOf(kept));
         if (held != null && unsent.size() == 1) {
           environment.start("send-maps", this::reply);
         }
       }
+    }
+
+    /** There is always room in the held call. A client asks for a refused one by itself. */
+    private boolean hasRoomFor(Optional<WatchMapReply> answer) {
+      return (held != null && unsentBytes < REPLY_BYTES)
+          || allUnsentBytes.get() + bytesOf(answer) <= capacity * UNSENT_BYTES_PER_WATCH;
+    }
+
+    private void countUnsent(long bytes) {
+      unsentBytes += bytes;
+      allUnsentBytes.addAndGet(bytes);
     }
 
     private void reply() {
@@ -194,7 +228,8 @@ public final class WatchSessions {
           long number = next.getKey();
           next.getValue()
               .ifPresentOrElse(it -> reply.putAnswers(number, it), () -> reply.addRefused(number));
-          bytes += Long.BYTES + next.getValue().map(WatchMapReply::getSerializedSize).orElse(0);
+          bytes += bytesOf(next.getValue());
+          countUnsent(-bytesOf(next.getValue()));
           open.remove(number);
           watches.decrementAndGet();
         }

@@ -29,7 +29,8 @@ public enum Attack {
   HANDSHAKES(TransportAbuse::beginHandshakes),
   IDLE_CONNECTIONS(TransportAbuse::connectAndIdle),
   GARBAGE(TransportAbuse::sendGarbage),
-  MIXED_EXTREMES(ExtremeRequests::sendAnyExtreme);
+  MIXED_EXTREMES(ExtremeRequests::sendAnyExtreme),
+  PADDED_CALLS(EveryPort::repeatPaddedCall);
 
   /** One round of an attack, which takes at most a few seconds. */
   interface Round {

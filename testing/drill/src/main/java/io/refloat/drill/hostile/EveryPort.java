@@ -1,31 +1,19 @@
 package io.refloat.drill.hostile;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.MethodDescriptor;
-import io.grpc.ServiceDescriptor;
 import io.refloat.drill.hostile.MalformedRequests.Entrance;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.calls.Asked;
-import io.refloat.protocol.control.HostingGrpc;
-import io.refloat.protocol.control.MembershipGrpc;
-import io.refloat.protocol.data.DataGrpc;
-import io.refloat.protocol.files.CatalogAdminGrpc;
-import io.refloat.protocol.files.CatalogGrpc;
-import io.refloat.protocol.files.CopiesGrpc;
-import io.refloat.protocol.files.LengthsGrpc;
-import io.refloat.protocol.files.group.CatalogPeerGrpc;
-import io.refloat.protocol.gateway.GatewayGrpc;
-import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 
 /** Calls to all that a node serves, also to what is meant for other nodes. */
 final class EveryPort {
@@ -75,6 +63,11 @@ final class EveryPort {
   private static final List<String> ODD_TARGETS =
       List.of("/x:1", "/:1", "a b:1", "[:1", "%:1", "@:1", "?:1", "#:1", ":", "x", "127.0.0.1:0");
 
+  /** Under a kilobyte on the wire, and fifty times that as objects. */
+  private static final int PADDING_FIELDS = 240;
+
+  private static final int PADDED_COPIES = 200;
+
   private EveryPort() {}
 
   /** Each method of one node of each role, with a request that is cut short, or drawn at random. */
@@ -86,9 +79,12 @@ final class EveryPort {
         continue;
       }
       Address port = attacker.oneOf(nodes).address();
-      for (MethodDescriptor<?, ?> method : methodsOf(role)) {
+      for (MethodDescriptor<?, ?> method : ProtocolMethods.ALL) {
         ByteString request = MalformedRequests.randomRequest(method, attacker).toByteString();
-        if (!LOOKING.contains(method.getBareMethodName()) || attacker.random.nextInt(4) == 0) {
+        boolean isHarmless =
+            LOOKING.contains(method.getBareMethodName())
+                || ProtocolMethods.OF_READERS.contains(method);
+        if (!isHarmless || attacker.random.nextInt(4) == 0) {
           request = request.concat(CUT_SHORT);
         }
         calls.add(MalformedRequests.send(attacker, new Entrance(port, method), request));
@@ -131,27 +127,25 @@ final class EveryPort {
     attacker.await(calls);
   }
 
-  private static List<MethodDescriptor<?, ?>> methodsOf(Role role) {
-    Stream<ServiceDescriptor> own =
-        switch (role) {
-          case SERVER ->
-              Stream.of(DataGrpc.getServiceDescriptor(), HostingGrpc.getServiceDescriptor());
-          case COORDINATOR ->
-              Stream.of(
-                  AdminGrpc.getServiceDescriptor(),
-                  InspectionGrpc.getServiceDescriptor(),
-                  MembershipGrpc.getServiceDescriptor());
-          case CATALOG ->
-              Stream.of(
-                  CatalogGrpc.getServiceDescriptor(),
-                  CatalogAdminGrpc.getServiceDescriptor(),
-                  CatalogPeerGrpc.getServiceDescriptor());
-          case FILE_NODE ->
-              Stream.of(CopiesGrpc.getServiceDescriptor(), LengthsGrpc.getServiceDescriptor());
-          case GATEWAY -> Stream.of(GatewayGrpc.getServiceDescriptor());
-        };
-    return Stream.concat(own, Stream.of(RelayGrpc.getServiceDescriptor()))
-        .flatMap(service -> service.getMethods().stream())
-        .toList();
+  /** Many copies of one reader's call, padded with fields that no node knows. */
+  static void repeatPaddedCall(Attacker attacker) throws InterruptedException {
+    MethodDescriptor<?, ?> method = attacker.oneOf(ProtocolMethods.OF_READERS);
+    var padding = UnknownFieldSet.newBuilder();
+    for (int field = 0; field < PADDING_FIELDS; field++) {
+      padding.addField(1_000 + field, UnknownFieldSet.Field.newBuilder().addVarint(1).build());
+    }
+    ByteString request =
+        MalformedRequests.randomRequest(method, attacker)
+            .toByteString()
+            .concat(padding.build().toByteString());
+    Victim victim = attacker.victim;
+    var calls = new ArrayList<Future<?>>();
+    for (Address port :
+        List.of(victim.coordinator(), victim.owner(), attacker.oneOf(victim.layout().catalog()))) {
+      for (int copy = 0; copy < PADDED_COPIES; copy++) {
+        calls.add(MalformedRequests.send(attacker, new Entrance(port, method), request));
+      }
+    }
+    attacker.await(calls);
   }
 }
