@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.security.KeyRedaction;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -123,19 +124,20 @@ public final class Routes {
     /** The same for a request that holds memory until it is answered, or the handler counts it. */
     CompletableFuture<R> answerScreened(Screened<Q> screened) {
       CompletableFuture<R> reply = answerUnlessRefused(screened.request());
+      Runnable release = screened.release(); // so that waiting for the reply keeps no request
       if (hasRoom != null) {
-        screened.release().run();
+        release.run();
       } else {
-        reply.whenComplete((value, failure) -> screened.release().run());
+        reply.whenComplete((value, failure) -> release.run());
       }
-      return reply;
+      return KeyRedaction.isDueFor(method) ? reply.thenApply(KeyRedaction::applyTo) : reply;
     }
 
     RequestScreen<Q> screen(RequestMemory memory) {
       return new RequestScreen<>(
           method.getRequestMarshaller(),
           RequestLimit.of(method),
-          memory,
+          memory.partFor(method),
           hasRoom != null ? hasRoom : bytes -> true);
     }
 

@@ -84,6 +84,10 @@ class SecureGatewayTest {
   }
 
   private static JsonNode refloat(String words) throws Exception {
+    return refloat(folder, words);
+  }
+
+  static JsonNode refloat(Path folder, String words) throws Exception {
     List<String> command = Jvm.command(folder.resolve("test.options"));
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "io.refloat.cli.Main"));
     command.addAll(List.of((words + " --json").split(" ")));

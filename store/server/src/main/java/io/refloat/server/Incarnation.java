@@ -161,7 +161,7 @@ final class Incarnation {
             host.log(),
             shards,
             new WriteHandler(shards, host, upkeep, lease, number, process.network().version()),
-            new ReadHandler(shards, lease, process.network().version()),
+            new ReadHandler(shards, lease, process.network().version(), process.environment()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),

@@ -26,6 +26,7 @@ import io.refloat.protocol.inspection.GetOverviewRequest;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.inspection.Overview;
 import io.refloat.protocol.inspection.ShardSummary;
+import io.refloat.protocol.security.KeyRedaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,9 +53,15 @@ final class ClusterReader {
   private final Supplier<String> activeAddress;
   private final Network network;
   private final ReadCache cache;
+  private final boolean showsKeys;
 
   ClusterReader(
-      ConsoleSettings settings, Supplier<String> activeAddress, Network network, ReadCache cache) {
+      ConsoleSettings settings,
+      Supplier<String> activeAddress,
+      Network network,
+      ReadCache cache,
+      boolean showsKeys) {
+    this.showsKeys = showsKeys;
     this.settings = settings;
     this.activeAddress = activeAddress;
     this.network = network;
@@ -196,7 +203,8 @@ final class ClusterReader {
       throw HttpFailure.unavailable("no coordinator is known to have been active yet");
     }
     try {
-      return network.call(Address.parse(active), method, request, timeout).join();
+      R reply = network.call(Address.parse(active), method, request, timeout).join();
+      return showsKeys ? reply : KeyRedaction.applyTo(reply);
     } catch (CompletionException e) {
       throw HttpFailure.ofCall(e);
     }

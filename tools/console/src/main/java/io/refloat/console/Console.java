@@ -9,6 +9,7 @@ import io.refloat.environment.Environment;
 import io.refloat.monitoring.HttpHandler;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.KeyRedaction;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,10 @@ public final class Console implements HttpHandler {
   private static final int MOST_REQUESTS = 64;
 
   private final BrowserGuard guard;
-  private final ConsoleApi api;
+  private final ConsoleApi withKeys;
+
+  /** With a cache of its own, in which not even a search finds a key. */
+  private final ConsoleApi withoutKeys;
 
   /**
    * Not virtual threads: the procedure log is written on those, and would wait for a processor
@@ -52,9 +57,14 @@ public final class Console implements HttpHandler {
       Network network,
       Environment environment) {
     guard = new BrowserGuard(settings.advertised().host());
-    var cache = new ReadCache(environment);
-    var cluster = new ClusterReader(settings, activeAddress, network, cache);
-    api = new ConsoleApi(settings, cluster, cache, environment.metrics());
+    Function<Boolean, ConsoleApi> api =
+        showsKeys -> {
+          var cache = new ReadCache(environment);
+          var cluster = new ClusterReader(settings, activeAddress, network, cache, showsKeys);
+          return new ConsoleApi(settings, cluster, cache, environment.metrics());
+        };
+    withKeys = api.apply(true);
+    withoutKeys = api.apply(false);
   }
 
   @Override
@@ -71,6 +81,10 @@ public final class Console implements HttpHandler {
 
   private FullHttpResponse route(HttpRequest request, Optional<CertificateHolder> caller) {
     guard.requireOwnHost(request.headers(), caller.isPresent());
+    ConsoleApi api =
+        caller.map(it -> it.role().includes(KeyRedaction.SEES_KEYS)).orElse(true)
+            ? withKeys
+            : withoutKeys;
     var uri = new QueryStringDecoder(request.uri());
     if (request.method().equals(HttpMethod.POST)) {
       BrowserGuard.requireNoForeignPage(request.headers());

@@ -3,6 +3,7 @@ package io.refloat.server.rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
@@ -48,8 +49,11 @@ public final class ReadHandler {
   private final HostedShards shards;
   private final ReadLease lease;
   private final VersionGate version;
+  private final PositionSeal positions;
 
-  public ReadHandler(HostedShards shards, ReadLease lease, VersionGate version) {
+  public ReadHandler(
+      HostedShards shards, ReadLease lease, VersionGate version, Environment environment) {
+    positions = new PositionSeal(environment);
     this.version = version;
     this.shards = shards;
     this.lease = lease;
@@ -123,7 +127,7 @@ public final class ReadHandler {
 
   private ScanReply page(ScanRequest request, ReadScope scope) {
     try {
-      ScanSpec scan = RequestWire.scan(request, REPLY_BYTES);
+      ScanSpec scan = RequestWire.scan(positions.unseal(request), REPLY_BYTES);
       return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
         case OwnershipCheck.Here here -> {
@@ -143,7 +147,7 @@ public final class ReadHandler {
           ScanReply page =
               ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
           checkFits(page.getSerializedSize());
-          var reply = page.toBuilder().setFamilySet(families.pinned().token());
+          var reply = positions.seal(page).toBuilder().setFamilySet(families.pinned().token());
           if (request.hasFamilySet()
               && request.getFamilySet() == 0
               && version.allows(ClusterVersion.V9)) {

@@ -17,6 +17,9 @@ import io.refloat.client.RowChange;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.RowPosition;
+import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
@@ -56,6 +59,41 @@ class WideRowInstantTest {
   void soAreThoseOfATableThatIsTruncated() {
     assertAllOrNothing(
         List.of(Family.named("f")), cluster -> run(cluster, OperationRequest.truncateTable("t")));
+  }
+
+  @Test
+  void aPositionThatWasAlteredShowsNoDeletedValue() {
+    PlainCluster.run(
+        cluster -> {
+          var table = cluster.create("t", 1);
+          table.write(RowChange.of(ROW).put("f", "z", "secret"));
+          table.write(RowChange.of(ROW).deleteRow());
+          for (String column : List.of("a", "b", "c")) {
+            table.write(RowChange.of(ROW).put("f", column, "v".repeat(1 << 20)));
+          }
+          var request =
+              ScanRequest.newBuilder()
+                  .setShardId(cluster.client.admin().shards("t").getFirst().id());
+          request.getRangeBuilder().setStart(ROW);
+          RowPosition given = scan(cluster, request).getCut();
+          assertThat(scan(cluster, request.setAfter(given)).getRowsCount()).isOne();
+
+          for (long counter = 0; counter < given.getCounter(); counter++) {
+            request.getAfterBuilder().setCounter(counter).setQualifier(copyFromUtf8("y"));
+
+            assertThat(scan(cluster, request).getRowsList()).isEmpty();
+          }
+        });
+  }
+
+  private static ScanReply scan(PlainCluster cluster, ScanRequest.Builder request) {
+    Address owner = Address.parse(cluster.ownerOf("t").getAddress());
+    return cluster
+        .simulation
+        .driver()
+        .network()
+        .call(owner, DataGrpc.getScanMethod(), request.build(), PlainCluster.PATIENCE)
+        .join();
   }
 
   private static void run(PlainCluster cluster, OperationRequest operation) {

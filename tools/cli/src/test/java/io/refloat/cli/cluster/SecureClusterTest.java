@@ -7,16 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.cluster.Stranger.Protocol;
 import io.refloat.client.ClientOptions;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.localcluster.CertificateAuthority;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -208,6 +212,38 @@ class SecureClusterTest {
     assertThat(caller.post(port, "/api/cancel?id=" + id)).startsWith("HTTP/1.1 " + cancel);
     assertThat(succeed("op show --json " + id).json().get("reason").isNull())
         .isEqualTo(cancel != 200);
+  }
+
+  @Test
+  void theConsoleShowsAMonitorNoKeyOfAnOperationAndFindsNoneByIt() throws Exception {
+    Address port = cluster().layout().coordinators().getFirst().http().orElseThrow();
+    succeed("table create keyed --family f");
+    try (var admin =
+        RefloatClient.connect(
+            cluster().layout().coordinators(),
+            ClientOptions.DEFAULT,
+            TlsCredentials.read(of(AccessRole.ADMIN)))) {
+      admin.admin().run(OperationRequest.splitShard("keyed", ByteString.copyFromUtf8("customer")));
+    }
+    var reader = Stranger.holding(of(AccessRole.READ_ONLY), of(AccessRole.READ_ONLY));
+    var monitor = Stranger.holding(of(AccessRole.MONITOR), of(AccessRole.MONITOR));
+    String search = "/api/operations?ended=1&search=";
+
+    assertThat(reader.get(port, search + "keyed")).contains("customer");
+    assertThat(monitor.get(port, search + "keyed")).contains("keyed").doesNotContain("customer");
+    assertThat(monitor.get(port, search + "customer")).doesNotContain("keyed");
+  }
+
+  @Test
+  void aCommandThatTheCatalogForbidsIsNotBlamedOnAMissingLeader() {
+    var credentials = Optional.of(TlsCredentials.read(of(AccessRole.MONITOR)));
+    try (var network = new GrpcNetwork(credentials, Metrics.NONE)) {
+      var catalog = new CatalogClient(network, Environment.system(), cluster().layout().catalog());
+
+      assertThatThrownBy(() -> catalog.retire(List.of("none"), true, Duration.ofSeconds(20)))
+          .hasMessageContaining("permission denied")
+          .hasMessageNotContaining("no leader");
+    }
   }
 
   @Test

@@ -73,7 +73,7 @@ public final class CatalogClient {
    * Makes a call of the {@code Catalog} or {@code CatalogAdmin} service, perhaps more than once.
    *
    * @throws StorageException {@code UNAVAILABLE} if no leader answered within {@code patience}
-   * @throws IllegalArgumentException if the leader refused the request as malformed
+   * @throws IllegalArgumentException if the leader refused the request as malformed or forbidden
    */
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration patience) {
     return callHeld(method, request, Duration.ZERO, patience);
@@ -245,7 +245,8 @@ public final class CatalogClient {
 
     private @Nullable R failed(Address leader, Throwable failure) {
       Status status = Status.fromThrowable(failure);
-      if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
+      if (status.getCode() == Status.Code.INVALID_ARGUMENT
+          || status.getCode() == Status.Code.PERMISSION_DENIED) {
         throw new IllegalArgumentException(status.getDescription(), failure);
       }
       lastFailure = failure;

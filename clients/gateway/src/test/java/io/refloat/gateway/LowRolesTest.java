@@ -1,0 +1,141 @@
+package io.refloat.gateway;
+
+import static io.refloat.protocol.security.AccessRole.ADMIN;
+import static io.refloat.protocol.security.AccessRole.MONITOR;
+import static io.refloat.protocol.security.AccessRole.READ_ONLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.environment.Metrics;
+import io.refloat.localcluster.Layout;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.clock.ClientClocksGrpc;
+import io.refloat.protocol.clock.CompareRequest;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.TlsCredentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the lowest roles cannot do with the calls that they may make. The cluster has one rack. */
+class LowRolesTest {
+  private static final Duration LONG = Duration.ofSeconds(40);
+
+  @TempDir static Path folder;
+  private static Layout layout;
+  private static RefloatClient admin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    SecureGatewayTest.refloat(
+        folder, "cluster up --tls --gateway --racks 1 --servers 1 --file-nodes 3 --coordinators 1");
+    layout = LocalCluster.open(folder).layout();
+    admin = clientOf(ADMIN);
+  }
+
+  @AfterAll
+  static void stop() throws InterruptedException {
+    LocalCluster.killStrays(folder);
+    admin.close();
+  }
+
+  @Test
+  void theStoppedClocksOfThoseWhoMayNotWriteKeepNoCellAlive() {
+    var family = Family.named("f").withMaxAge(Duration.ofSeconds(5));
+    admin.admin().run(OperationRequest.createTable("ageing", List.of(family), List.of()));
+    Table table = admin.table("ageing");
+    try (var monitor = networkOf(MONITOR);
+        var reader = networkOf(READ_ONLY)) {
+      var read =
+          ReadRowsRequest.newBuilder().setTableName(GatewayCluster.INSTANCE + "/tables/ageing");
+      var micros = new AtomicLong(System.currentTimeMillis() * 1_000);
+      table.write(RowChange.of("r").put("f", "q", "v"));
+
+      await()
+          .atMost(LONG)
+          .until(
+              () -> {
+                // By a read the gateway learns that its nodes ask for clocks.
+                BigtableGrpc.newBlockingStub(reader.channel(addressOf(Role.GATEWAY)))
+                    .readRows(read.build())
+                    .forEachRemaining(_ -> {});
+                listTablesAt(monitor, micros.incrementAndGet());
+                var clock = CompareRequest.newBuilder().setMachine(7).setWallMicros(micros.get());
+                var _ =
+                    reader.call(
+                        addressOf(Role.SERVER),
+                        ClientClocksGrpc.getCompareMethod(),
+                        clock.build(),
+                        LONG);
+                return table.get("r").isEmpty();
+              });
+    }
+  }
+
+  @Test
+  void aMonitorIsShownNoRowKey() {
+    ByteString key = ByteString.copyFromUtf8("o'customer");
+    admin.admin().run(OperationRequest.createTable("keys", List.of(Family.named("f")), List.of()));
+    admin.admin().run(OperationRequest.deletePrefix("keys", key));
+    admin.admin().run(OperationRequest.splitShard("keys", key));
+
+    try (var monitor = clientOf(MONITOR);
+        var reader = clientOf(READ_ONLY)) {
+      assertThat(monitor.admin().operations(false).toString())
+          .contains("split keys at")
+          .doesNotContain("customer");
+      assertThat(monitor.admin().snapshots().toString()).doesNotContain("customer");
+      assertThat(reader.admin().operations(false).toString()).contains("customer");
+      assertThat(reader.admin().snapshots().toString()).contains("customer");
+    }
+  }
+
+  private static void listTablesAt(GrpcNetwork network, long micros) {
+    var headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("bigtable-client-attempt-epoch-usec", Metadata.ASCII_STRING_MARSHALLER),
+        Long.toString(micros));
+    var _ =
+        BigtableTableAdminGrpc.newBlockingStub(network.channel(addressOf(Role.GATEWAY)))
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+            .listTables(ListTablesRequest.newBuilder().setParent(GatewayCluster.INSTANCE).build());
+  }
+
+  private static Address addressOf(Role role) {
+    return layout.withRole(role).getFirst().address();
+  }
+
+  private static RefloatClient clientOf(AccessRole role) {
+    return RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT, credentialsOf(role));
+  }
+
+  private static GrpcNetwork networkOf(AccessRole role) {
+    return new GrpcNetwork(Optional.of(credentialsOf(role)), Metrics.NONE);
+  }
+
+  private static TlsCredentials credentialsOf(AccessRole role) {
+    return TlsCredentials.read(LocalCluster.credentials(folder, role).orElseThrow());
+  }
+}
