@@ -2,7 +2,9 @@ package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.client.CompletionQueue.Answer;
 import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.RemainsReply;
 import io.refloat.protocol.files.RemainsReply.Piece;
@@ -22,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * All the frames that disks still have of a lost segment. Whatever it lacks is given up for good,
  * so this is where that is judged: a byte is left out only if each node that is listed for the
- * segment has just answered without it, or is one of the {@link GivenUpNodes} and still silent.
+ * segment has just answered without it, or is one of the {@link GivenUpNodes} and still silent. No
+ * other live node may have any of it either.
  *
  * @param pieces in order of offset. Those of different copies may overlap
  * @param holders the nodes that have any
@@ -38,6 +41,7 @@ record SegmentSalvage(List<Piece> pieces, List<FileNodeInfo> holders) {
     for (FileNodeInfo node : nodes.holding(segment.getCopiesList())) {
       answers.expect(node, ask(node, segment, nodes));
     }
+    requireNoUnlistedRemains(segment, nodes);
     var pieces = new ArrayList<Piece>();
     var holders = new ArrayList<FileNodeInfo>();
     var heard = new ArrayList<FileNodeInfo>();
@@ -59,6 +63,27 @@ record SegmentSalvage(List<Piece> pieces, List<FileNodeInfo> holders) {
     }
     pieces.sort(Comparator.comparingLong(Piece::getOffset));
     return new SegmentSalvage(pieces, holders);
+  }
+
+  /** Repair lists a copy that it finds, and only then can that be read. */
+  private static void requireNoUnlistedRemains(Segment segment, NodeDirectory nodes) {
+    List<String> listed = segment.getCopiesList().stream().map(Copy::getNode).toList();
+    var answers = new CompletionQueue<FileNodeInfo, RemainsReply>(nodes.environment());
+    nodes.all().stream()
+        .filter(node -> segment.hasSealed() && node.alive() && !listed.contains(node.name()))
+        .forEach(node -> answers.expect(node, ask(node, segment, nodes)));
+    while (!answers.isExhausted()) {
+      Answer<FileNodeInfo, RemainsReply> answer = answers.next();
+      RemainsReply reply = answer.reply();
+      if (reply == null || reply.getPiecesCount() > 0) {
+        String why =
+            reply == null
+                ? "no answer from %s, which may have segment %s"
+                : "%s has some of segment %s, which repair lists soon unless that node is retired";
+        throw new StorageException(
+            Reason.UNAVAILABLE, why.formatted(answer.from().name(), SegmentId.of(segment.getId())));
+      }
+    }
   }
 
   /** The ping spares a long wait for a machine that is switched off. */

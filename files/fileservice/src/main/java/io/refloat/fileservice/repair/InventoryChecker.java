@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -147,12 +146,15 @@ record InventoryChecker(
   /** Those that must stay for now are looked at again soon. */
   private List<SegmentId> surplusIn(InventoryReply page, NodeRecord node)
       throws InterruptedException, ExecutionException {
-    var unlisted = new LinkedHashMap<SegmentId, Long>();
+    var unlisted = new ArrayList<SegmentId>();
     for (HeldCopy copy : page.getCopiesList()) {
       if (namespace().segment(SegmentId.of(copy.getSegment())) instanceof Sealed segment
-          && !segment.nodes().contains(node.name())
-          && !isUnheard(segment.id(), node)) {
-        unlisted.put(segment.id(), copy.getLength());
+          && !segment.nodes().contains(node.name())) {
+        if (isUnheard(segment.id(), node)) {
+          mender.found(segment.id(), node.name());
+        } else {
+          unlisted.add(segment.id());
+        }
       }
     }
     if (unlisted.isEmpty()) {

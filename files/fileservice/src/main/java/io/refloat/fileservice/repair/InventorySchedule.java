@@ -28,6 +28,7 @@ final class InventorySchedule {
   private final Environment environment;
   private final Map<String, Turn> turns = new HashMap<>();
   private final Map<String, Long> surplusDueNanos = new LinkedHashMap<>();
+  private boolean straysWanted;
 
   /**
    * The next inventory of one run of a node, of which {@code known} says whether it has had one.
@@ -81,8 +82,17 @@ final class InventorySchedule {
     surplusDueNanos.putIfAbsent(node, environment.nanos() + followUp.toNanos());
   }
 
+  /** Some segment has no sound copy, so every live node is soon asked what it holds unlisted. */
+  synchronized void lookForStrays() {
+    straysWanted = true;
+  }
+
   /** The live nodes that are due to be rid of surplus, which takes no pass over the catalog. */
   synchronized List<NodeRecord> takeSurplusDue(NodeTable table) {
+    if (straysWanted) {
+      straysWanted = false;
+      table.all().forEach(node -> hasSurplus(node.name()));
+    }
     List<String> due =
         surplusDueNanos.entrySet().stream()
             .filter(node -> environment.nanos() - node.getValue() >= 0)

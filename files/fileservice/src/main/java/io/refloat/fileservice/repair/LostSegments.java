@@ -39,6 +39,18 @@ final class LostSegments {
     return paths.size() + unheard.cutOff().size();
   }
 
+  synchronized boolean contains(SegmentId id) {
+    return paths.containsKey(id);
+  }
+
+  /** Whether a node that had no say in the segment's seal may yet come back with a copy. */
+  boolean awaitsUnheardCopy(SegmentId id, FileNodeSnapshot fleet) {
+    return fleet.table().all().stream()
+        .anyMatch(
+            node ->
+                !node.alive() && !fleet.isSilent(node.name()) && unheard.contains(id, node.name()));
+  }
+
   synchronized void add(SegmentId id) {
     String path = namespace.pathOf(id);
     if (path != null && paths.put(id, path) == null) {

@@ -103,7 +103,7 @@ public final class Repair implements AutoCloseable {
         "unheard",
         SECOND,
         new Signal(environment),
-        new UnheardCopyChecker(leadership, nodes)::askThoseThatAreBack);
+        new UnheardCopyChecker(leadership, nodes, mender)::askThoseThatAreBack);
     repeat("dead-nodes", SECOND, new Signal(environment), () -> fleet.callTheDead(nodes));
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }

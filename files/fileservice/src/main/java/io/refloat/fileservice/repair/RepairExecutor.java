@@ -43,7 +43,9 @@ record RepairExecutor(
         () -> {
           Result result = Result.FAILED;
           try {
-            fetch(remedy);
+            if (!remedy.sources().isEmpty()) {
+              fetch(remedy);
+            }
             result = remedy.isInPlace() || list(remedy) ? Result.MADE : Result.FAILED;
             rate.add(remedy.segment().frames().length());
           } catch (ExecutionException | TimeoutException e) {

@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.NodeTieBreak;
+import io.refloat.protocol.files.Retirement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -60,11 +61,49 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
     if (segment.frames().isEmpty() || (alive().isEmpty() && lastResorts().isEmpty())) {
       return Optional.empty();
     }
+    Optional<RepairTask> remains = listRemains().filter(_ -> isLost());
+    if (remains.isPresent()) {
+      return remains;
+    }
     // Every other try, so that each doubtful copy still gets its turn.
     if (keepsFailing() && evidence.failures() % 2 == 1 && !doubtful().isEmpty()) {
       return addCopy(random).or(this::verifyNext);
     }
-    return verifyNext().or(() -> addCopy(random)).or(() -> spreadOut(random)).or(this::unlistExtra);
+    return verifyNext()
+        .or(() -> addCopy(random))
+        .or(() -> spreadOut(random))
+        .or(this::unlistExtra)
+        .or(this::verifyForStrays);
+  }
+
+  /**
+   * Whether that node's copy would outlast a loss of a rack or zone that the listed ones might not.
+   */
+  boolean wouldWidenSpread(String node) {
+    List<String> with = Stream.concat(segment.nodes().stream(), Stream.of(node)).toList();
+    return fleet.spreadOf(segment.nodes()).isBelow(fleet.spreadOf(with));
+  }
+
+  /** The listed copies may all have rotted unseen, so one is read before a stray is deleted. */
+  private Optional<RepairTask> verifyForStrays() {
+    if (strays().isEmpty() || evidence.verified() || soundCopies() < COPIES) {
+      return Optional.empty();
+    }
+    NodeRecord node = sound().get(Math.floorMod(segment.id().random(), soundCopies()));
+    return Optional.of(new RepairTask(segment, urgency(), node, sourcesFor(node), segment.nodes()));
+  }
+
+  /** Readers ask only listed nodes, and a stray may have a part that none of those has. */
+  private Optional<RepairTask> listRemains() {
+    return strays().stream()
+        .filter(node -> node.retirement() != Retirement.RETIRED)
+        .findFirst()
+        .map(
+            node -> {
+              List<String> after =
+                  Stream.concat(segment.nodes().stream(), Stream.of(node.name())).toList();
+              return new RepairTask(segment, urgency(), node, List.of(), after);
+            });
   }
 
   /** The next step towards lying on {@code copyset}, if the segment lacks nothing. */
@@ -230,6 +269,10 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
       List<NodeRecord> kept, Predicate<NodeRecord> wanted, RandomGenerator random) {
     Predicate<NodeRecord> fit =
         wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
+    Optional<NodeRecord> stray = strays().stream().filter(fit).findFirst();
+    if (stray.isPresent() && !keepsFailing()) {
+      return stray;
+    }
     Optional<NodeRecord> partner =
         keepsFailing() ? Optional.empty() : draw(partners(kept, fit), random);
     if (partner.isPresent() && !partner.get().tight()) {

@@ -85,31 +85,33 @@ final class RepairScheduler {
         });
   }
 
+  /** Keeps in mind that a node has a copy, or a part of one, on which the catalog may not count. */
+  void found(SegmentId id, String node) {
+    notes.add(() -> noteStray(id, node));
+  }
+
   /**
    * Says which of a node's unlisted copies may be deleted, and keeps the others in mind as sources.
    *
-   * @param lengths how much of each copy the node has
    * @param inventoried the nodes whose missing copies have all been reported here by now
    */
   CompletableFuture<List<SegmentId>> surplusAmong(
-      String node, Map<SegmentId, Long> lengths, Set<String> inventoried) {
+      String node, List<SegmentId> unlisted, Set<String> inventoried) {
     var answer = new CompletableFuture<List<SegmentId>>();
     notes.add(
         () -> {
           var surplus = new ArrayList<SegmentId>();
-          lengths.forEach(
-              (id, length) -> {
+          unlisted.forEach(
+              id -> {
                 if (!(namespace.segment(id) instanceof Sealed segment)
                     || segment.nodes().contains(node)) {
                   return;
                 }
-                if (canSpareACopy(segment, inventoried)) {
+                if (canSpare(segment, node, inventoried)) {
                   revise(id, known -> known.withoutStray(node));
                   surplus.add(id);
-                } else if (length >= segment.frames().length()
-                    && !evidenceOf(id).strays().contains(node)) {
-                  revise(id, known -> known.withStray(node).withoutFailures());
-                  examine(id);
+                } else {
+                  noteStray(id, node);
                 }
               });
           answer.complete(surplus);
@@ -118,8 +120,27 @@ final class RepairScheduler {
     return answer;
   }
 
+  private void noteStray(SegmentId id, String node) {
+    if (namespace.segment(id) instanceof Sealed segment
+        && !segment.frames().isEmpty()
+        && !segment.nodes().contains(node)
+        && !evidenceOf(id).strays().contains(node)) {
+      revise(id, known -> known.withStray(node).withoutFailures());
+      examine(id);
+    }
+  }
+
+  /** Whether a node's unlisted copy is good for nothing that the listed ones are not. */
+  private boolean canSpare(Sealed segment, String node, Set<String> inventoried) {
+    CopyObservations known = evidenceOf(segment.id());
+    return hasAllCopies(segment, inventoried)
+        && (segment.frames().isEmpty()
+            || (known.verified()
+                && !new RepairPlanner(segment, fleet, known).wouldWidenSpread(node)));
+  }
+
   /** While a segment is in hand, an unlisted copy may be about to be listed. */
-  private boolean canSpareACopy(Sealed segment, Set<String> inventoried) {
+  private boolean hasAllCopies(Sealed segment, Set<String> inventoried) {
     Set<String> suspects = evidenceOf(segment.id()).suspects();
     return !inHand.contains(segment.id())
         && segment.nodes().stream()
@@ -208,7 +229,10 @@ final class RepairScheduler {
     SegmentId id = segment.id();
     var diagnosis = new RepairPlanner(segment, fleet, evidenceOf(id));
     backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
-    if (diagnosis.isLost()) {
+    if (diagnosis.soundCopies() == 0 && !segment.frames().isEmpty() && !lost.contains(id)) {
+      copier.inventories().lookForStrays();
+    }
+    if (diagnosis.isLost() && !lost.awaitsUnheardCopy(id, fleet)) {
       lost.add(id);
     } else {
       lost.remove(id);
@@ -261,6 +285,9 @@ final class RepairScheduler {
     running.remove(remedy);
     if (remedy.urgency().isGentle()) {
       balancer.stepEnded(id, succeeded);
+    }
+    if (succeeded) {
+      revise(id, known -> known.after(remedy, fleet));
     }
     if (succeeded || remedy.urgency().isGentle()) {
       revise(id, CopyObservations::withoutFailures);

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * One step of a segment's repair: {@code target} gets a sound copy from {@code sources}, and the
- * segment is then listed on {@code nodesAfter}.
+ * segment is then listed on {@code nodesAfter}. With no sources, the target is listed as it is.
  */
 record RepairTask(
     Sealed segment,

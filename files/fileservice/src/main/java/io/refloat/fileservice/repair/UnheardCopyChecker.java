@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks each copy that had no say in its seal whether that cut off acknowledged entries. */
-record UnheardCopyChecker(CatalogLeadership leadership, NodeCalls nodes) {
+record UnheardCopyChecker(CatalogLeadership leadership, NodeCalls nodes, RepairScheduler mender) {
   private static final Logger log = LoggerFactory.getLogger(UnheardCopyChecker.class);
 
   /** One at a time, since a node may have to read all of the copy, and nobody waits for this. */
@@ -23,7 +23,11 @@ record UnheardCopyChecker(CatalogLeadership leadership, NodeCalls nodes) {
       NodeRecord node = leadership.state().nodes().named(copy.getCopy().getNode());
       if (node != null && node.alive() && !copy.hasCutOff() && !failing.contains(node.name())) {
         try {
-          UnheardCopy heard = judge(copy, nodes.revoke(node, copy).get());
+          RevokeReply said = nodes.revoke(node, copy).get();
+          if (said.getStanding() != RevokeReply.Standing.MISSING) {
+            mender.found(SegmentId.of(copy.getSegment()), node.name());
+          }
+          UnheardCopy heard = judge(copy, said);
           leadership.submit(Command.newBuilder().setSettleUnheard(heard)).get();
         } catch (ExecutionException e) {
           log.debug(

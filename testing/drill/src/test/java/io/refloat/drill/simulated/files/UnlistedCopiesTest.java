@@ -1,0 +1,147 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.RepairSettings;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Copies that lie on a disk, but that the catalog does not list. */
+class UnlistedCopiesTest {
+  private static final StoragePath LOG = new StoragePath("log");
+  private static final long SLOW = 1 << 20;
+  private static final int FRAME_BYTES = 17;
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, rack-1", "0, 3, rack-1", "2, 6, zone-1"})
+  void noneIsDeletedWhileAllThatAreListedCouldFailTogether(int zones, int racks, String stays) {
+    RepairScenario.runAtNewest(
+        scratch,
+        zones,
+        racks,
+        zones > 0 ? racks : 3 * racks,
+        it -> {
+          it.write(20, 1 << 20);
+          it.await(30, RepairScenario::isWhole);
+          List<FileNodeHost> away =
+              it.service.fileNodes.stream().filter(node -> !node.rack.startsWith(stays)).toList();
+          for (FileNodeHost node : away) {
+            node.kill();
+          }
+          it.driver.sleep(WAIT);
+          it.await(60, RepairScenario::isWhole);
+          it.set(RepairSettings.newBuilder().setMinBytesPerSecond(SLOW).setMaxBytesPerSecond(SLOW));
+          List<SegmentId> segments = it.files.stream().map(it::segmentOf).toList();
+
+          away.forEach(FileNodeHost::start);
+
+          for (int i = 0; i < 300; i++) {
+            it.driver.sleep(SECOND.dividedBy(10));
+            assertThat(segments)
+                .allMatch(id -> away.stream().anyMatch(node -> Files.exists(node.pathOf(id))));
+          }
+        });
+  }
+
+  @Test
+  void norWhileAllThatAreListedHaveRottedUnseen() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        6,
+        it -> {
+          it.write(1, 1_000);
+          StoragePath file = it.files.getFirst();
+          SegmentId id = it.segmentOf(file);
+          FileNodeHost off = it.node(it.holdersOf(file).getFirst());
+          off.kill();
+          it.await(40, _ -> !it.holdersOf(file).contains(off.name));
+          for (String holder : it.holdersOf(file)) {
+            it.node(holder).files();
+            Path copy = it.node(holder).pathOf(id);
+            byte[] bytes = Files.readAllBytes(copy);
+            bytes[500] ^= 1;
+            Files.write(copy, bytes);
+          }
+
+          off.start();
+
+          it.await(
+              90,
+              status ->
+                  RepairScenario.isWhole(status)
+                      && (!Files.exists(off.pathOf(id)) || it.holdersOf(file).contains(off.name)));
+        });
+  }
+
+  @Test
+  void oneThatWasLateForASealServesOnceTheOthersAreGone() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.driver.sleep(WAIT.multipliedBy(2)); // the first inventories are over
+          it.startLog(LOG, 5);
+          it.node("file-node-3").process().pause();
+          fenceAndKeepOnlyTheThird(it);
+          it.node("file-node-3").process().resume();
+
+          it.driver.sleep(WAIT.multipliedBy(2));
+
+          assertThat(it.client.listLost("", 9)).isEmpty();
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+        });
+  }
+
+  @Test
+  void oneThatLacksTheLastEntryGivesAllThatItHas() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.driver.sleep(WAIT.multipliedBy(2));
+          it.startLog(LOG, 5);
+          it.node("file-node-3").kill();
+          SegmentId open =
+              it.segmentsOf(LOG).stream()
+                  .map(segment -> SegmentId.of(segment.getId()))
+                  .filter(id -> it.node("file-node-3").pathOf(id).toFile().length() > 0)
+                  .findAny()
+                  .orElseThrow();
+          it.node("file-node-3").files();
+          Path copy = it.node("file-node-3").pathOf(open);
+          Files.write(copy, Arrays.copyOf(Files.readAllBytes(copy), 4 * FRAME_BYTES));
+          fenceAndKeepOnlyTheThird(it);
+          it.node("file-node-3").start();
+
+          it.driver.sleep(WAIT.multipliedBy(2));
+          it.await(90, status -> status.getRepair().getLost() > 0);
+          it.client.acceptLoss(Set.of(LOG));
+
+          assertThat(it.entriesIn(LOG, it.client.salvageLog(LOG))).isEqualTo(4);
+        });
+  }
+
+  private static void fenceAndKeepOnlyTheThird(RepairScenario it) throws IOException {
+    it.service.clients.getLast().kill();
+    it.client.fenceLog(LOG);
+    it.node("file-node-1").kill();
+    it.node("file-node-2").kill();
+  }
+}
