@@ -31,6 +31,7 @@ import io.refloat.cli.operations.UpgradeCommand;
 import io.refloat.cli.run.RunCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,6 +79,8 @@ public final class Main {
   boolean version;
 
   public static void main(String[] arguments) {
+    // Numbers go into names, patterns and output that programs read, here and in libraries.
+    Locale.setDefault(Locale.ROOT);
     Logging.forCommand();
     System.exit(commands(Output.standard()).execute(arguments));
   }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -20,6 +21,10 @@ public record RaftFolder(Path root) {
   public static final UUID GROUP = new UUID(0, 1);
 
   private static final Pattern SNAPSHOT = Pattern.compile(SnapshotFile.PREFIX + "\\d{19}");
+
+  /** Builds up to cluster version 8 wrote the digits of their locale. */
+  private static final Pattern SNAPSHOT_IN_ANY_DIGITS =
+      Pattern.compile(SnapshotFile.PREFIX + "(\\p{Nd}{19})");
 
   /** What a folder was found to hold. The roster is null while the log is empty. */
   public record Contents(
@@ -75,6 +80,7 @@ public record RaftFolder(Path root) {
    * @param onlyCopy whether there is no other member to make up for what is cut off a damaged log
    */
   public Contents recover(boolean onlyCopy) throws IOException {
+    giveSnapshotsAsciiNames();
     SnapshotFile snapshot = recoverSnapshot();
     RaftPosition last = snapshot == null ? RaftPosition.NONE : snapshot.last();
     LogEntryProto configuration = snapshot == null ? null : snapshot.configuration();
@@ -130,6 +136,17 @@ public record RaftFolder(Path root) {
       Files.deleteIfExists(members);
     } else {
       DurableFiles.replace(members, snapshot.configuration().toByteArray());
+    }
+  }
+
+  private void giveSnapshotsAsciiNames() throws IOException {
+    try (Stream<Path> paths = Files.list(files())) {
+      for (Path path : paths.toList()) {
+        Matcher name = SNAPSHOT_IN_ANY_DIGITS.matcher(String.valueOf(path.getFileName()));
+        if (name.matches() && !isSnapshot(name.group())) {
+          DurableFiles.rename(path, file(SnapshotFile.nameOf(Long.parseLong(name.group(1)))));
+        }
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -40,8 +41,11 @@ public record SnapshotFile(Path path, RaftPosition last, LogEntryProto configura
 
   /** Where the snapshot up to {@code last} belongs. It exists once it has been written. */
   public static SnapshotFile in(Path directory, RaftPosition last, LogEntryProto configuration) {
-    return new SnapshotFile(
-        directory.resolve(PREFIX + "%019d".formatted(last.index())), last, configuration);
+    return new SnapshotFile(directory.resolve(nameOf(last.index())), last, configuration);
+  }
+
+  static String nameOf(long index) {
+    return PREFIX + String.format(Locale.ROOT, "%019d", index);
   }
 
   /** Verifies every byte of a snapshot. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -120,6 +121,18 @@ class DamagedFilesTest {
       assertThat(disk.standing().remembers()).isFalse();
       assertThat(disk.damage()).get().asString().contains("lacks the log before");
     }
+  }
+
+  @Test
+  void aSnapshotThatWasNamedInALocalesOwnDigitsIsFound() throws IOException {
+    RaftFolder folder = restore();
+    RaftFolder.Contents whole = folder.recover(true);
+    SnapshotFile snapshot = Objects.requireNonNull(whole.snapshot());
+    String persian =
+        String.format(Locale.forLanguageTag("fa-IR"), "snapshot_%019d", snapshot.last().index());
+    Files.move(snapshot.path(), folder.files().resolve(persian));
+
+    assertThat(folder.recover(true)).isEqualTo(whole);
   }
 
   private RaftFolder restore() throws IOException {
