@@ -274,3 +274,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | GU9, N45 (its row keys) | [A monitor saw row keys](a-monitor-saw-row-keys.md) | fixed |
 | GU10 | [A denial by the catalog was retried](a-denial-by-the-catalog-was-retried.md) | fixed |
 | none | [A forged scan position showed deleted values](a-forged-position-showed-deleted-values.md) | fixed |
+| OP1, OP2 | [A replaced machine came back under its old name](replaced-machine-came-back.md) | fixed |
+| OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
+| ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |

@@ -107,8 +107,8 @@ public final class Coordinator implements AutoCloseable {
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
     clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
     this.environment = environment;
-    // The port comes first. Holding it proves that an earlier process of this address is dead, and
-    // a second one started by mistake fails here without having deposed the first.
+    // The port comes first. A second process that is started on this machine by mistake then fails
+    // here, without having deposed the first.
     var started = new CompletableFuture<Runner<ClusterState, ClusterChange, Effect>>();
     listener = network.listen(settings.listen(), NodeVersions.addTo(routes(started), version));
     Address address =

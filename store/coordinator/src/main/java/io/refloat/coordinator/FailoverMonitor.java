@@ -138,7 +138,12 @@ final class FailoverMonitor implements AutoCloseable {
       isAnswering = false;
       refusals = 0;
     }
-    if (status.activeName().isEmpty() || status.activeName().equals(own.getAddress())) {
+    if (status.activeName().isEmpty() || status.active()) {
+      lookLater();
+      return;
+    }
+    if (status.activeName().equals(own.getAddress())) {
+      relieveIfUnfound(generation);
       lookLater();
       return;
     }
@@ -162,7 +167,7 @@ final class FailoverMonitor implements AutoCloseable {
                   topology.follow(reply);
                 }
                 relieveIfStarved(reply);
-                relieveIfUnfound(reply);
+                relieveIfUnfound(isAnswering && mayBeUnfound(reply) ? reply.getGeneration() : 0);
               }
               saw(active, failure);
             });
@@ -177,21 +182,29 @@ final class FailoverMonitor implements AutoCloseable {
     }
   }
 
+  /** If a standby of that very generation answers at its address, the log's writer is elsewhere. */
+  private boolean mayBeUnfound(LocateReply reply) {
+    return reply.getActive() ? reply.getWithoutServers() : reply.getGeneration() == generation;
+  }
+
   /**
-   * Callers ask only the coordinators in their lists, and the active one may be in none. Whoever
-   * takes over is found by those who asked, so this does not go back and forth.
+   * Callers ask only the coordinators in their lists, and the active one may be in none, or on a
+   * machine whose name has been given to another. Whoever takes over is found by those who asked,
+   * so this does not go back and forth.
+   *
+   * @param suspected the generation that nobody may be able to find, or 0
    */
-  private void relieveIfUnfound(LocateReply reply) {
+  private void relieveIfUnfound(long suspected) {
     boolean missed = seekers.takeMissed();
-    if (!isAnswering || !reply.getActive() || !reply.getWithoutServers()) {
+    if (suspected == 0) {
       unfoundGeneration = 0;
-    } else if (unfoundGeneration != reply.getGeneration()) {
-      unfoundGeneration = reply.getGeneration();
+    } else if (unfoundGeneration != suspected) {
+      unfoundGeneration = suspected;
       unfoundSinceNanos = environment.nanos();
     } else if (missed && environment.since(unfoundSinceNanos).compareTo(silence) >= 0) {
       log.warn(
-          "Taking over from {}, which no server has reported to and callers cannot find; is it in their lists of coordinators?",
-          reply.getName());
+          "Taking over from {}, which callers cannot find; is it in their lists of coordinators, and the only process of that address?",
+          runner.status().activeName());
       runner.takeOverFrom(generation);
     }
   }

@@ -106,6 +106,12 @@ final class SimulatedCluster {
     return launchCoordinator(new Address("spare", 1), "r0");
   }
 
+  /** Starts one on a machine of its own, which takes a listed address for its own. */
+  Member launchNamesakeOf(int index) throws Exception {
+    var settings = CoordinatorSettings.of("c" + index, "r0", new Address("replaced", 1));
+    return launchCoordinator(settings.withAdvertised(addresses.get(index)));
+  }
+
   void restartServer(int index) {
     servers.get(index).node.kill();
     servers.set(index, launchServer(index));
@@ -283,10 +289,13 @@ final class SimulatedCluster {
   }
 
   private Member launchCoordinator(Address address, String rack) throws Exception {
-    SimulatedNode node = simulation.node(address.host());
+    return launchCoordinator(CoordinatorSettings.of(address.host(), rack, address));
+  }
+
+  private Member launchCoordinator(CoordinatorSettings settings) throws Exception {
+    SimulatedNode node = simulation.node(settings.listen().host());
     MemoryStorage own = storage.connect(node);
     own.inject(Faults.random(node, STORAGE_LATENCY, 0));
-    var settings = CoordinatorSettings.of(address.host(), rack, address);
     var shared = new WorldStorage(world, own);
     var environment = new SlowCore(node);
     return new Member(

@@ -38,4 +38,26 @@ class UnlistedCoordinatorTest {
           assertThat(cluster.liveServers()).isEqualTo(4);
         });
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aReplacedMachineThatBootsAgainDoesNotStayActive(int listed) {
+    SimulatedCluster.run(
+        1,
+        listed,
+        4,
+        cluster -> {
+          int replaced = cluster.coordinators.indexOf(cluster.active());
+          Coordinator old = cluster.launchNamesakeOf(replaced).coordinator();
+          cluster.await("it takes over", () -> old.status().active());
+
+          assertThat(cluster.await("it gives way", () -> !old.status().active()))
+              .isLessThan(ofSeconds(10));
+          long generation = cluster.status().getGeneration();
+          cluster.sleep(ofSeconds(30));
+
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+          assertThat(cluster.liveServers()).isEqualTo(4);
+        });
+  }
 }

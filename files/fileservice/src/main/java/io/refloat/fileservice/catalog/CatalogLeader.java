@@ -59,6 +59,7 @@ final class CatalogLeader implements AutoCloseable {
   private final Environment environment;
   private final Function<Address, CompletableFuture<String>> rackOf;
   private final NodeLiveness liveness;
+  private final SupersededNodes superseded;
   private final NodeChangeFeed news;
   private final AcknowledgedLengths acknowledged;
   private final Repair repair;
@@ -85,6 +86,7 @@ final class CatalogLeader implements AutoCloseable {
                 .thenApply(LocateReply::getRack)
                 .exceptionally(_ -> "");
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
+    this.superseded = new SupersededNodes(network, settings.timeouts().late());
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
     this.acknowledged =
         new AcknowledgedLengths(leadership, settings.timeouts(), network, environment);
@@ -133,7 +135,10 @@ final class CatalogLeader implements AutoCloseable {
                   .formatted(node.name(), heartbeat.getCatalog(), catalogId()))
           .asRuntimeException();
     }
-    Optional<Address> namesake = liveness.namesakeOf(node);
+    Optional<Address> namesake =
+        superseded.isSuperseded(node, leadership.state().nodes().named(node.name()))
+            ? Optional.of(node.address())
+            : liveness.namesakeOf(node);
     if (namesake.isPresent()) {
       return NodeHeartbeatReply.newBuilder().setNamesake(namesake.get().toString()).build();
     }

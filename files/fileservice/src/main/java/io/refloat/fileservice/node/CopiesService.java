@@ -66,6 +66,7 @@ final class CopiesService implements AutoCloseable {
   private final Environment environment;
   private final ProcessClocks clocks;
   private final String name;
+  private final long boot;
   private final CopyStore store;
   private final Fetcher fetcher;
   private final DiskProbe probe;
@@ -83,6 +84,7 @@ final class CopiesService implements AutoCloseable {
   CopiesService(
       Environment environment,
       String name,
+      long boot,
       CopyStore store,
       CopyFolder folder,
       Fetcher fetcher,
@@ -91,6 +93,7 @@ final class CopiesService implements AutoCloseable {
     this.environment = environment;
     this.clocks = new ProcessClocks(environment);
     this.name = name;
+    this.boot = boot;
     this.store = store;
     this.fetcher = fetcher;
     this.probe = probe;
@@ -288,6 +291,7 @@ final class CopiesService implements AutoCloseable {
             frames ->
                 FollowReply.newBuilder()
                     .setAcknowledged(frames.toProto())
+                    .setBoot(boot)
                     .setClocks(TimeWire.encode(clocks.read()))
                     .build());
   }

@@ -54,8 +54,10 @@ public final class FileNode implements AutoCloseable {
     this.folder = folder;
     scrubber =
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
+    long boot = environment.secureRandom().nextLong();
     service =
-        new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber, probe);
+        new CopiesService(
+            environment, settings.name(), boot, store, folder, fetcher, scrubber, probe);
     try {
       Routes routes = NodeVersions.addTo(service.routes(), network.version());
       Observations.addTo(routes, network, environment);
@@ -73,7 +75,7 @@ public final class FileNode implements AutoCloseable {
             .setRack(settings.rack())
             .setAddress(new Address(advertised.host(), port).toString())
             .setDiskBytes(folder.disk().measure().space().totalBytes())
-            .setBoot(environment.secureRandom().nextLong())
+            .setBoot(boot)
             .build();
     folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self, pace));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 
 /** Real networks between which a test can cut the cable. A cut is silent, like a paused process. */
 public final class Cables {
@@ -22,6 +23,7 @@ public final class Cables {
   private final List<Cut> refusals = new CopyOnWriteArrayList<>();
 
   private volatile Duration delay = Duration.ZERO;
+  private volatile BinaryOperator<Address> names = (_, to) -> to;
 
   /** Says which calls are lost. */
   public interface Cut {
@@ -46,6 +48,11 @@ public final class Cables {
     delay = by;
   }
 
+  /** From the caller and the address that it calls, to the machine that this leads to. */
+  public void resolveBy(BinaryOperator<Address> nameService) {
+    names = nameService;
+  }
+
   public void heal() {
     cuts.clear();
     refusals.clear();
@@ -64,7 +71,7 @@ public final class Cables {
               Status.UNAVAILABLE.withCause(refused).asRuntimeException());
         }
         if (cuts.stream().noneMatch(cut -> cut.loses(from, to, method))) {
-          CompletableFuture<R> reply = real.call(to, method, request, timeout);
+          CompletableFuture<R> reply = real.call(names.apply(from, to), method, request, timeout);
           return delay.isZero()
               ? reply
               : reply.thenApplyAsync(

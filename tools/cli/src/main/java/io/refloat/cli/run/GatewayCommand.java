@@ -64,4 +64,9 @@ final class GatewayCommand extends NodeCommand {
       throw new CommandFailure("--instance takes projects/P/instances/I, not '" + instance + "'");
     }
   }
+
+  @Override
+  boolean mayShareAddress() {
+    return true;
+  }
 }

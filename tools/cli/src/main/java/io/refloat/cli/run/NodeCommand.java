@@ -129,6 +129,11 @@ abstract class NodeCommand extends Subcommand {
   /** Throws if the role's own options are wrong. */
   void check() {}
 
+  /** Whether several nodes of the role may stand behind one address. */
+  boolean mayShareAddress() {
+    return false;
+  }
+
   /** Where others reach this node. */
   final Address advertised() {
     return advertise == null ? listen : advertise;
@@ -162,6 +167,7 @@ abstract class NodeCommand extends Subcommand {
     tls.flatMap(_ -> TlsCredentials.whyNotNative())
         .ifPresent(
             why -> log.warn("Using the JDK's TLS, which needs more cores than BoringSSL: {}", why));
+    requireUnusedAddress(tls);
     var metrics = new PrometheusMetrics();
     metrics.gauge(
         "refloat_node",
@@ -183,6 +189,23 @@ abstract class NodeCommand extends Subcommand {
       HeapToucher.start(process.environment(), timeouts.get().lastResort());
     }
     process.serveUntilSignalled();
+  }
+
+  /**
+   * This process does not listen yet, so whoever answers is another. Where it advertises what it
+   * listens on, getting the port shows the same.
+   */
+  private void requireUnusedAddress(Optional<TlsCredentials> tls) {
+    if (advertised().equals(listen) || mayShareAddress()) {
+      return;
+    }
+    try (var network = new GrpcNetwork(tls, Metrics.NONE)) {
+      if (NodeVersions.ask(network, advertised(), timeouts.get().call()).join().isPresent()) {
+        throw new CommandFailure(
+            "another process answers at %s, which this node advertises; if this machine was replaced, keep its nodes down"
+                .formatted(advertised()));
+      }
+    }
   }
 
   private static void registerVersions(Metrics metrics, VersionGate version) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** Answers the other members. */
@@ -59,12 +60,15 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     if (!request.getFollower().isEmpty()) {
       peers.calledBackBy(Address.parse(request.getFollower()));
     }
-    return TermReply.newBuilder().setTerm(member.term()).build();
+    return TermReply.newBuilder()
+        .setTerm(member.term())
+        .putAllIncarnations(peers.incarnations().toSend())
+        .build();
   }
 
   private RaftMessage requestVote(RaftMessage message) throws IOException, InterruptedException {
     var request = RequestVoteRequestProto.parseFrom(contentOf(message));
-    peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
+    admit(request.getServerRequest(), message);
     RatisInstance voter = member.joined();
     if (message.getEarly() && request.getPreVote()) {
       voter.checkOnLeader();
@@ -75,9 +79,14 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
 
   private RaftMessage appendEntries(RaftMessage message) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(contentOf(message));
-    peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
+    admit(request.getServerRequest(), message);
     peers.callBack(RaftNames.senderOf(request.getServerRequest()));
     return wrap(member.joined().appendEntries(request).toByteArray());
+  }
+
+  private void admit(RaftRpcRequestProto header, RaftMessage message) {
+    peers.requireSelf(RaftNames.receiverOf(header));
+    peers.incarnations().receive(RaftNames.senderOf(header), message.getIncarnationsMap());
   }
 
   private FallenBehindReply fallenBehind(FallenBehindRequest request) {
@@ -91,12 +100,21 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     if (request.getRaiseTermTo() < 0 || request.getRaiseTermTo() > Long.MAX_VALUE / 2) {
       throw new IllegalArgumentException("the term is out of range");
     }
+
+    // Not refused, since the answer is how a superseded caller learns that it is.
+    peers.incarnations().learn(request.getIncarnationsMap());
+    boolean isElsewhere =
+        request.getProcess() != 0
+            && peers.isAnotherProcessAt(Address.parse(request.getMember()), request.getProcess());
     return member
         .standingAfterRaisingTo(request.getRaiseTermTo(), request.getRejoin())
         .toMessage()
         .toBuilder()
         .setClusterId(disk.clusterId())
         .setMember(peers.self().toString())
+        .putAllIncarnations(peers.incarnations().toSend())
+        .setProcess(peers.process())
+        .setCallerIsElsewhere(isElsewhere)
         .build();
   }
 
@@ -110,7 +128,10 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     return message.getContent().toByteArray();
   }
 
-  private static RaftMessage wrap(byte[] content) {
-    return RaftMessage.newBuilder().setContent(UnsafeByteOperations.unsafeWrap(content)).build();
+  private RaftMessage wrap(byte[] content) {
+    return RaftMessage.newBuilder()
+        .setContent(UnsafeByteOperations.unsafeWrap(content))
+        .putAllIncarnations(peers.incarnations().toSend())
+        .build();
   }
 }

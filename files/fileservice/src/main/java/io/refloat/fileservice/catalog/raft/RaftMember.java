@@ -300,6 +300,9 @@ public final class RaftMember implements GroupView, AutoCloseable {
   private void look(RatisInstance running) throws IOException {
     peers.ownPauses().noteRunning();
     running.requireSound();
+    if (!peers.incarnations().isCurrent()) {
+      throw new IOException("another process has joined under its name");
+    }
     disk.requireSameDirectory();
     if (running.catalogId() != 0) {
       network.bindTo(running.catalogId());

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog.raft;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.disk.MemberDiskStatus;
@@ -11,12 +12,12 @@ import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.files.group.DescribeRequest;
+import io.refloat.protocol.files.group.Description;
 import io.refloat.protocol.files.group.FallenBehindRequest;
 import io.refloat.protocol.files.group.ListFilesRequest;
 import io.refloat.protocol.files.group.RaftMessage;
 import io.refloat.protocol.files.group.ReadFileReply;
 import io.refloat.protocol.files.group.ReadFileRequest;
-import io.refloat.protocol.files.group.TermReply;
 import io.refloat.protocol.files.group.TermRequest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,6 +41,7 @@ final class RaftPeers {
   private static final Duration AFTER_A_SYNC = Duration.ofSeconds(5);
   private static final Duration DESCRIBE = Duration.ofSeconds(2);
 
+  private static final Duration LOOK_FOR_NAMESAKE = Duration.ofSeconds(1);
   private static final int CALL_BACKS_BETWEEN_GREETINGS = 60;
 
   private final Address self;
@@ -51,6 +53,8 @@ final class RaftPeers {
   private final OwnPauses ownPauses;
   private final LeaderReachability callBacks;
   private final AtomicLong callBacksMade = new AtomicLong();
+  private final MemberIncarnations incarnations;
+  private final long process;
 
   RaftPeers(
       Address self,
@@ -66,6 +70,8 @@ final class RaftPeers {
     this.electionTimeout = new ElectionTimeout(environment);
     this.ownPauses = new OwnPauses(environment);
     this.callBacks = new LeaderReachability(environment.nanos());
+    this.incarnations = new MemberIncarnations(self, environment);
+    this.process = environment.secureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   Address self() {
@@ -82,6 +88,23 @@ final class RaftPeers {
 
   OwnPauses ownPauses() {
     return ownPauses;
+  }
+
+  MemberIncarnations incarnations() {
+    return incarnations;
+  }
+
+  long process() {
+    return process;
+  }
+
+  /** Whether a process other than that one is seen to answer at the member's address. */
+  boolean isAnotherProcessAt(Address member, long thanThis) {
+    return describeOnly(member, LOOK_FOR_NAMESAKE)
+        .thenApply(
+            reply -> reply.getMember().equals(member.toString()) && reply.getProcess() != thanThis)
+        .exceptionally(_ -> false)
+        .join();
   }
 
   /** Every member that we have heard of, but ourselves. */
@@ -116,28 +139,44 @@ final class RaftPeers {
     RaftMessage message =
         wrap(request.toByteArray()).toBuilder().setNonce(nonce).setEarly(early).build();
     CompletableFuture<RaftMessage> vote =
-        network.call(to, CatalogPeerGrpc.getRequestVoteMethod(), message, AFTER_A_SYNC);
+        exchange(to, CatalogPeerGrpc.getRequestVoteMethod(), message);
     vote.thenRun(arrived);
     return vote;
   }
 
   CompletableFuture<RaftMessage> appendEntries(Address to, AppendEntriesRequestProto request) {
-    return network.call(
-        to, CatalogPeerGrpc.getAppendEntriesMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+    return exchange(to, CatalogPeerGrpc.getAppendEntriesMethod(), wrap(request.toByteArray()));
+  }
+
+  private CompletableFuture<RaftMessage> exchange(
+      Address to, MethodDescriptor<RaftMessage, RaftMessage> method, RaftMessage request) {
+    return network
+        .call(to, method, request, AFTER_A_SYNC)
+        .thenApply(
+            reply -> {
+              incarnations.receive(to, reply.getIncarnationsMap());
+              return reply;
+            });
   }
 
   CompletableFuture<Long> term(Address of) {
     var request = TermRequest.newBuilder().setMember(of.toString()).build();
     return network
         .call(of, CatalogPeerGrpc.getTermMethod(), request, quick())
-        .thenApply(TermReply::getTerm);
+        .thenApply(
+            reply -> {
+              incarnations.receive(of, reply.getIncarnationsMap());
+              return reply.getTerm();
+            });
   }
 
   CompletableFuture<RaftPosition> logEndOf(Address member) {
+    return describeOnly(member, quick()).thenApply(reply -> RaftPosition.from(reply.getLast()));
+  }
+
+  private CompletableFuture<Description> describeOnly(Address member, Duration timeout) {
     var request = DescribeRequest.newBuilder().addAllGroup(group()).build();
-    return network
-        .call(member, CatalogPeerGrpc.getDescribeMethod(), request, quick())
-        .thenApply(reply -> RaftPosition.from(reply.getLast()));
+    return network.call(member, CatalogPeerGrpc.getDescribeMethod(), request, timeout);
   }
 
   /** Now and then shows the leader that it can be called. Never blocks. */
@@ -179,17 +218,26 @@ final class RaftPeers {
         DescribeRequest.newBuilder()
             .addAllGroup(group())
             .setRaiseTermTo(raiseTermTo)
-            .setRejoin(rejoin);
+            .setRejoin(rejoin)
+            .setMember(self.toString())
+            .putAllIncarnations(incarnations.toSend())
+            .setProcess(incarnations.isCurrent() ? 0 : process);
+    Duration timeout = request.getProcess() == 0 ? DESCRIBE : DESCRIBE.plus(LOOK_FOR_NAMESAKE);
+    var objectors = new CopyOnWriteArrayList<Address>();
     var standings = new ConcurrentHashMap<Address, MemberDiskStatus>();
     var clusters = new ConcurrentHashMap<Long, Address>();
     var namesakes = new CopyOnWriteArrayList<Address>();
     var pending = new CountDownLatch(members.size());
     for (Address member : members) {
       network
-          .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), DESCRIBE)
+          .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), timeout)
           .thenAccept(
               reply -> {
                 if (reply.getMember().equals(member.toString())) {
+                  if (reply.getCallerIsElsewhere()) {
+                    objectors.add(member);
+                  }
+                  incarnations.receive(member, reply.getIncarnationsMap());
                   standings.put(member, MemberDiskStatus.from(reply));
                   clusters.put(reply.getClusterId(), member);
                 } else if (reply.getMember().equals(self.toString())) {
@@ -204,6 +252,11 @@ final class RaftPeers {
       throw new IllegalStateException(
           "the members at %s advertise %s; each must advertise its own address"
               .formatted(namesakes, self));
+    }
+    if (!objectors.isEmpty()) {
+      throw new IllegalStateException(
+          "%s reach another process at %s; if this machine was replaced, switch it off"
+              .formatted(objectors, self));
     }
     // Only a member with a new disk can hear two. It must not cast the deciding vote between them.
     clusters.remove(ClusterBinding.UNKNOWN);
@@ -257,6 +310,7 @@ final class RaftPeers {
   private RaftMessage wrap(byte[] content) {
     return RaftMessage.newBuilder()
         .setContent(UnsafeByteOperations.unsafeWrap(content))
+        .putAllIncarnations(incarnations.toSend())
         .addAllGroup(group())
         .build();
   }

@@ -59,7 +59,8 @@ final class Rejoin {
 
   /** One attempt. Its failure says what the member is waiting for. */
   void attempt() throws IOException, InterruptedException {
-    RejoinQuorum census = takeCensus(newTerm);
+    peers.incarnations().dropIfSuperseded();
+    RejoinQuorum census = peers.incarnations().isCurrent() ? takeCensus(newTerm) : supersede();
     if (newTerm == 0 && census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
       // Those heard move to a new term, and only then say where their logs end. After that the
       // silent member can no longer complete a majority with anything that we have forgotten.
@@ -75,6 +76,20 @@ final class Rejoin {
       catchUpWith(census);
     }
     newTerm = 0;
+  }
+
+  /**
+   * Takes the member's name from any earlier process, which may still run. Only an answer that is
+   * given after its sender has heard of that says where a log ends. If a member is silent, the
+   * census that raises the term brings those.
+   */
+  private RejoinQuorum supersede() throws IOException, InterruptedException {
+    promised = null;
+    newTerm = 0;
+    RejoinQuorum census = takeCensus(0);
+    requireEnough(census);
+    peers.incarnations().takeNext();
+    return census.verdict() == Verdict.COMPLETE ? takeCensus(0) : census;
   }
 
   private void catchUpWith(RejoinQuorum census) throws IOException {
