@@ -107,6 +107,7 @@ The rest of this page lists every decision, by area.
 - [Strangers, and logs that are missing or short](decisions/storage-cluster-identity.md)
 - [How the catalog uses Apache Ratis](decisions/catalog-ratis.md)
 - [A catalog member whose disk has gone back in time](decisions/catalog-old-disks.md)
+- [One process for each member of the catalog](decisions/catalog-one-process-for-a-member.md)
 - [Why the catalog has five members, even on four racks](decisions/catalog-five-members.md)
 - [Elections on a starved machine](decisions/catalog-elections.md). The timeout follows the delays that members see.
 - [The catalog among 600 file nodes and 600 servers](decisions/catalog-among-600.md)

@@ -18,11 +18,12 @@ Only listed copies counted. Three of them made any other surplus, wherever they 
 
 Repair keeps every unlisted copy in mind as a *stray*, whatever its length. It learns of one when it asks a copy that missed a seal, and it asks all live nodes once a segment has no sound copy.
 
-- A stray is deleted only if it adds no rack or zone, and a listed copy has been read whole since the stray was found. It is also the first choice for a new copy.
+- A stray is deleted only if it adds no rack or zone, and a listed copy has been read whole since the stray was found.
 - A segment is not called lost while a node that missed its seal is still awaited. If it is lost, its strays are listed, so that their parts can be read.
 - A salvage asks every live node, and waits while an unlisted one has a part or does not answer.
 
 Making the seal wait longer would only have narrowed the window, and slowed every fence.
+A first version preferred a stray as the place of a new copy. That drew segments out of their copysets, and `BalancingTest` counted 88 nodes' worth of copying, where it allows 72.
 
 All of `UnlistedCopiesTest` was seen to fail without the fix.
 

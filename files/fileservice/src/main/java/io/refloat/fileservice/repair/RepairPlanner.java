@@ -269,10 +269,6 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
       List<NodeRecord> kept, Predicate<NodeRecord> wanted, RandomGenerator random) {
     Predicate<NodeRecord> fit =
         wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
-    Optional<NodeRecord> stray = strays().stream().filter(fit).findFirst();
-    if (stray.isPresent() && !keepsFailing()) {
-      return stray;
-    }
     Optional<NodeRecord> partner =
         keepsFailing() ? Optional.empty() : draw(partners(kept, fit), random);
     if (partner.isPresent() && !partner.get().tight()) {
