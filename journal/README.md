@@ -185,6 +185,7 @@ The rest of this page lists every decision, by area.
 - [One cluster version](decisions/cluster-version.md). It gates what a node sends, and never what it accepts.
 - [A stored cluster that every build must open](decisions/stored-cluster-fixture.md)
 - [Mutual TLS, and roles from certificates](decisions/security.md)
+- [What a node believes on a caller's word](decisions/a-callers-word.md)
 - [Metrics, health checks and the configuration file](decisions/metrics.md)
 - [The web console](decisions/console.md)
 - [Finding who is slow](decisions/finding-who-is-slow.md)

@@ -277,3 +277,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OP1, OP2 | [A replaced machine came back under its old name](replaced-machine-came-back.md) | fixed |
 | OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
 | ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |
+| GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed |

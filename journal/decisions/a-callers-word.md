@@ -27,8 +27,8 @@ A new field of this kind needs a row here.
 | `WriteRequest.client_id`, `finished_below`, `Change.number`, `stamp` | `read-write` | Ids are random, and stamps have a limit | Others' outcomes can be forgotten early, [which is open](../bugs/poisoned-stamps-stopped-other-clients.md) |
 | `RowPosition.epoch`, `counter`, `micros`, `schema` | `read-only` | [Sealed](../bugs/a-forged-position-showed-deleted-values.md) | None |
 | The rest of a `RowPosition`, `family_set`, a reply's `ticket`, and the cursors of listings | that of the call | Tickets are random | None |
-| `CheckReceiptsRequest.seen_ends` | `read-only` | Only of logs that were fenced | A listed loss |
-| `CheckReceiptsRequest.operations` | `read-only` | 1,024 in a call | A listed loss |
+| `CheckReceiptsRequest.seen_ends` | `read-only` | Only of logs that were fenced | A listed loss from `read-write` up, and otherwise [a claim](../bugs/a-reader-made-up-losses.md) |
+| `CheckReceiptsRequest.operations` | `read-only` | 1,024 in a call | A listed loss from `admin` up, and otherwise a claim |
 | `fences_known`, and `WatchMapRequest.known_table_id`, `known_version`, `hint_number` | `read-only` | One that never was gets the shared whole map, or no news | None |
 | `Bookmark.ticket`, `page`, `download` | `read-only` | Must name news that is kept | It can end another's turn at a download, which only lets one more begin |
 | `LocateRequest.known_generation`, `missed_generation` | `monitor` | The second must be the present one | A standby relieves a coordinator that no server has reported to |

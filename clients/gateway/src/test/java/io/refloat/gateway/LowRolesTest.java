@@ -2,7 +2,9 @@ package io.refloat.gateway;
 
 import static io.refloat.protocol.security.AccessRole.ADMIN;
 import static io.refloat.protocol.security.AccessRole.MONITOR;
+import static io.refloat.protocol.security.AccessRole.NODE;
 import static io.refloat.protocol.security.AccessRole.READ_ONLY;
+import static io.refloat.protocol.security.AccessRole.READ_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +27,8 @@ import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.clock.ClientClocksGrpc;
 import io.refloat.protocol.clock.CompareRequest;
 import io.refloat.protocol.security.AccessRole;
@@ -42,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the lowest roles cannot do with the calls that they may make. The cluster has one rack. */
 class LowRolesTest {
   private static final Duration LONG = Duration.ofSeconds(40);
+  private static final long NEVER_ISSUED = 1_000_000;
 
   @TempDir static Path folder;
   private static Layout layout;
@@ -95,6 +100,27 @@ class LowRolesTest {
   }
 
   @Test
+  void aReceiptThatItsCallerCouldNotHaveEarnedIsOnlyAClaim() throws Exception {
+    assertThat(lostOf(READ_ONLY, NEVER_ISSUED, 300)).hasSize(300);
+    assertThat(lostOf(READ_WRITE, 2 * NEVER_ISSUED, 1)).hasSize(1);
+
+    assertThat(admin.admin().losses(true).getTotal()).isZero();
+    assertThat(admin.admin().check().getViolationsList()).isEmpty();
+    var claims = SecureGatewayTest.refloat(folder, "lost list").get("claims");
+    assertThat(claims.findValuesAsText("reporter"))
+        .containsOnly("read-only", "read-write")
+        .hasSize(65);
+
+    admin
+        .admin()
+        .run(OperationRequest.abandonLost(List.of(claims.findValuesAsText("path").getLast())));
+
+    assertThat(lostOf(READ_WRITE, 2 * NEVER_ISSUED, 1)).as("its caller goes on").isEmpty();
+    assertThat(lostOf(NODE, 2 * NEVER_ISSUED, 1)).as("a true loss of that id").hasSize(1);
+    assertThat(admin.admin().losses(false).getTotal()).isOne();
+  }
+
+  @Test
   void aMonitorIsShownNoRowKey() {
     ByteString key = ByteString.copyFromUtf8("o'customer");
     admin.admin().run(OperationRequest.createTable("keys", List.of(Family.named("f")), List.of()));
@@ -109,6 +135,23 @@ class LowRolesTest {
       assertThat(monitor.admin().snapshots().toString()).doesNotContain("customer");
       assertThat(reader.admin().operations(false).toString()).contains("customer");
       assertThat(reader.admin().snapshots().toString()).contains("customer");
+    }
+  }
+
+  private static List<Long> lostOf(AccessRole role, long firstId, int count) {
+    var request = CheckReceiptsRequest.newBuilder();
+    for (int i = 0; i < count; i++) {
+      request.addOperationsBuilder().setId(firstId + i).setSubmittedMicros(1);
+    }
+    try (var network = networkOf(role)) {
+      return network
+          .call(
+              addressOf(Role.COORDINATOR),
+              AdminGrpc.getCheckReceiptsMethod(),
+              request.build(),
+              LONG)
+          .join()
+          .getLostOperationsList();
     }
   }
 

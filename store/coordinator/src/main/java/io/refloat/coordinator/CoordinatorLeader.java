@@ -123,7 +123,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     receipts = new ReceiptChecker(term);
     deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
-    checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
+    checks =
+        new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp, receipts.claims());
     admin =
         new AdminService(
             term.engine(), term.storage(), loads, detector, balancer, checks, versions);

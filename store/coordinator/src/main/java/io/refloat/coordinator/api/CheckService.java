@@ -2,6 +2,7 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Invariants;
@@ -31,6 +32,7 @@ public final class CheckService {
 
   private final Term term;
   private final LossSurvey losses;
+  private final LossClaims claims;
   private final Function<IncarnationId, Optional<String>> fenceTrouble;
   private @Nullable CompletableFuture<ListLossesReply> latestGlance;
   private @Nullable CompletableFuture<CheckReply> latest;
@@ -42,10 +44,12 @@ public final class CheckService {
   public CheckService(
       Term term,
       Function<IncarnationId, Optional<String>> fenceTrouble,
-      Predicate<IncarnationId> isBeingGivenUp) {
+      Predicate<IncarnationId> isBeingGivenUp,
+      LossClaims claims) {
+    this.claims = claims;
     this.fenceTrouble = fenceTrouble;
     this.term = term;
-    this.losses = new LossSurvey(term, isBeingGivenUp);
+    this.losses = new LossSurvey(term, isBeingGivenUp, claims);
   }
 
   /** Callers who come while a check runs share it, so a retry does not begin it again. */
@@ -61,12 +65,16 @@ public final class CheckService {
 
   public synchronized CompletableFuture<ListLossesReply> listLosses(ListLossesRequest request) {
     if (request.getThorough()) {
-      return check().thenApply(CheckReply::getLosses);
+      return check().thenApply(it -> withClaims(it.getLosses()));
     }
     if (latestGlance == null || latestGlance.isDone()) {
       latestGlance = inBackground(losses::glance);
     }
-    return latestGlance.copy();
+    return latestGlance.thenApply(this::withClaims);
+  }
+
+  private ListLossesReply withClaims(ListLossesReply reply) {
+    return reply.toBuilder().addAllClaims(claims.all()).build();
   }
 
   /** Those of the paths that are lost just now, which an operator is giving up. */

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
@@ -41,7 +42,7 @@ import java.util.stream.Stream;
  *
  * @param isBeingGivenUp whether an operator's order to give up a server's log is under way
  */
-record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
+record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims claims) {
   private static final int PAGE = 4096;
 
   /** The losses from which some shard of the image suffers. */
@@ -67,7 +68,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
 
   /** Those of the paths that are lost, once storage has recorded what is given up with them. */
   List<Loss> acceptAmong(Set<String> paths) {
-    List<Loss> losses = among(paths);
+    var losses = new ArrayList<>(among(paths));
     var salvaged = new HashSet<StoragePath>();
     for (Loss loss : losses) {
       salvaged.add(new StoragePath(loss.path()));
@@ -76,6 +77,11 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp) {
       }
     }
     term.storage().acceptLoss(salvaged);
+    for (String path : new TreeSet<>(paths)) {
+      if (claims.remove(path)) {
+        losses.add(new Loss(Loss.Kind.LOG, path, IncarnationId.NONE));
+      }
+    }
     return term.engine()
         .transact(
             transaction -> {

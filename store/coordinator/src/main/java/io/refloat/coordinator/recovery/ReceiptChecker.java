@@ -18,6 +18,11 @@ import io.refloat.protocol.admin.CheckReceiptsReply;
 import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.admin.LogEnds;
 import io.refloat.protocol.admin.OperationReceipt;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.CertificateHolder;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * Tells clients where logs were fenced, and records it when one has seen more acknowledged. That
  * takes several disks that went back in time:
  * journal/bugs/two-old-disks-look-like-a-shorter-log.md. A client's word is only reported. If it
- * kept shards offline, any reader could stop the cluster.
+ * kept shards offline, any reader could stop the cluster. And it counts as a loss only from a role
+ * that could have destroyed that data anyway. From others it is one of the {@link LossClaims}.
  */
 public final class ReceiptChecker {
   private static final Logger log = LoggerFactory.getLogger(ReceiptChecker.class);
@@ -35,6 +41,7 @@ public final class ReceiptChecker {
   private static final int MOST_OPEN_LOSSES = 1024;
 
   private final Term term;
+  private final LossClaims claims = new LossClaims();
 
   /** Ahead of the state, as news of heirs is. */
   private volatile ClusterHistory fences = ClusterHistory.NONE;
@@ -44,6 +51,10 @@ public final class ReceiptChecker {
 
   public ReceiptChecker(Term term) {
     this.term = term;
+  }
+
+  public LossClaims claims() {
+    return claims;
   }
 
   public void begin(ClusterState state) {
@@ -80,26 +91,37 @@ public final class ReceiptChecker {
     return reply.build();
   }
 
+  /** Must be called on the thread that was handed the request. */
   public CompletableFuture<CheckReceiptsReply> check(CheckReceiptsRequest request) {
     if (request.getOperationsCount() > Limits.MAX_OPERATION_RECEIPTS) {
       throw new IllegalArgumentException(
           "at most " + Limits.MAX_OPERATION_RECEIPTS + " operations are checked at a time");
     }
-    return term.engine().transact(transaction -> check(transaction, request));
+    Optional<CertificateHolder> caller = AccessControl.caller();
+    return term.engine().transact(transaction -> check(transaction, request, caller));
   }
 
   private CheckReceiptsReply check(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, CheckReceiptsRequest request) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      CheckReceiptsRequest request,
+      Optional<CertificateHolder> caller) {
+    Optional<CertificateHolder> noWriter =
+        caller.filter(it -> !it.role().includes(AccessRole.READ_WRITE));
+    Optional<CertificateHolder> noAdmin =
+        caller.filter(it -> !it.role().includes(AccessRole.ADMIN));
     var reply = CheckReceiptsReply.newBuilder().setLogEnds(endsAfter(request.getFencesKnown()));
     for (FencedEnd fence : fences.fencedEnds()) {
       long server = fence.server().value();
-      if (request.getSeenEndsOrDefault(server, 0) > fence.end()
-          && report(transaction, StorageLayout.serverLog(server))) {
+      long seenEnd = request.getSeenEndsOrDefault(server, 0);
+      if (seenEnd > fence.end()
+          && reportOrClaim(transaction, StorageLayout.serverLog(server), seenEnd, noWriter)) {
         reply.addLostLogs(server);
       }
     }
     for (OperationReceipt seen : request.getOperationsList()) {
-      if (lacksOperation(transaction, seen) && report(transaction, "operations/" + seen.getId())) {
+      if (lacksOperation(transaction, seen)
+          && reportOrClaim(
+              transaction, "operations/" + seen.getId(), seen.getSubmittedMicros(), noAdmin)) {
         reply.addLostOperations(seen.getId());
       }
     }
@@ -139,6 +161,29 @@ public final class ReceiptChecker {
                 it.submittedMicros() != seen.getSubmittedMicros()
                     || (seen.getCommitted() && !it.committed()))
         .orElseGet(() -> !view.wasIssued(id));
+  }
+
+  /**
+   * The same as {@link #report}, unless the caller is a mere {@code claimant}. A claim's path has
+   * what was {@code seen} in it, so that to accept a false one accepts no later true loss.
+   */
+  private boolean reportOrClaim(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      String path,
+      long seen,
+      Optional<CertificateHolder> claimant) {
+    List<ReportedLoss> losses = transaction.state().history().losses();
+    if (claimant.isEmpty() || losses.stream().anyMatch(it -> it.path().equals(path))) {
+      return report(transaction, path);
+    }
+    String claim = path + "@" + seen;
+    if (!isActiveIn(transaction.state()) || losses.contains(new ReportedLoss(claim, true))) {
+      return false;
+    }
+    if (claims.add(claimant.get().name(), claim)) {
+      log.warn("{} claims that {} is lost: see 'refloat lost list'", claimant.get(), claim);
+    }
+    return true;
   }
 
   /** Returns whether the loss is still to be accepted. */

@@ -11,7 +11,10 @@ import java.util.Optional;
 /**
  * The files and logs that shards need and storage has lost, with the keys that they may have held.
  */
-public record LossListing(int total, List<File> files) {
+public record LossListing(int total, List<File> files, List<Claim> claims) {
+  /** What a caller says is lost, whose role could not have made it. */
+  public record Claim(String path, String reporter) {}
+
   /** {@code moreKeys} says that some ranges are left out. */
   public record File(String path, String kind, int shards, List<Keys> keys, boolean moreKeys) {
     static File of(LostFile file) {
@@ -35,11 +38,31 @@ public record LossListing(int total, List<File> files) {
   }
 
   public static LossListing of(ListLossesReply reply) {
-    return new LossListing(reply.getTotal(), reply.getFirstList().stream().map(File::of).toList());
+    return new LossListing(
+        reply.getTotal(),
+        reply.getFirstList().stream().map(File::of).toList(),
+        reply.getClaimsList().stream()
+            .map(it -> new Claim(it.getPath(), it.getReporter()))
+            .toList());
   }
 
   /** With at most {@code lines} in its table. */
   public String text(int lines) {
+    if (claims.isEmpty()) {
+      return textOfFiles(lines);
+    }
+    var table = new TextTable("PATH", "CLAIMED BY");
+    claims.stream().limit(lines).forEach(it -> table.row(it.path, it.reporter));
+    return """
+        %s
+        Callers claim that these are lost, which their roles could not have written:
+        %s
+        Only their own requests fail, until 'refloat lost abandon PATH'. If no disk went back in time, revoke them.\
+        """
+        .formatted(textOfFiles(lines), table);
+  }
+
+  private String textOfFiles(int lines) {
     if (total == 0) {
       return "No shard needs anything that is lost.";
     }

@@ -11,7 +11,7 @@ class LossListingTest {
 
   @Test
   void aListThatWasCutShortSaysSo() {
-    assertThat(new LossListing(3, ONE).text(9)).contains("Only 1 of the 3");
-    assertThat(new LossListing(1, ONE).text(9)).doesNotContain("Only");
+    assertThat(new LossListing(3, ONE, List.of()).text(9)).contains("Only 1 of the 3");
+    assertThat(new LossListing(1, ONE, List.of()).text(9)).doesNotContain("Only");
   }
 }

@@ -1,0 +1,18 @@
+# A reader made up losses
+
+Id: GU8. Status: fixed.
+
+Found by: an independent test of roles and limits at `67bf8071`.
+
+**How it showed.** After a reader's four calls to `CheckReceipts`, a sound cluster listed 1,024 lost logs and failed `refloat check`. Nothing said who had reported them, and they left no room for a true report.
+
+**Cause.** `ReceiptChecker` recorded any reader's word durably, for operations and for the ends of logs alike.
+
+**Fix.** A report counts as a loss only from a role that could have destroyed the data anyway: a writer for a log, and an admin for an operation. From others it is a *claim*. The caller's own requests fail as before. The coordinator logs its name, and `lost list` shows up to 64 claims for each name, apart from the losses. They fail no check.
+`lost abandon PATH` lets the caller go on. That path includes what was claimed, so accepting a false claim hides no later true loss of the same id.
+
+To ignore such callers was not built, since a reader may be the only witness. Nor was a bound on ids near the counter, since any id just past it would do as well.
+
+**Test.** `LowRolesTest.aReceiptThatItsCallerCouldNotHaveEarnedIsOnlyAClaim` was seen to fail. It has receipts of operations. Those of logs take the same path, and have no test under TLS.
+
+**Cost.** Claims are kept in memory. After a takeover one returns only if its client still runs. A writer can still make up the loss of a fenced log, and without TLS anybody can.
