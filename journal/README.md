@@ -119,6 +119,7 @@ The rest of this page lists every decision, by area.
 - [A time that no single machine decides](decisions/cluster-time.md). Wall clocks decide timestamps, but never a cell's age.
 - [One function decides the running time](decisions/anchored-clocks.md). It replaced the previous page's rules for monotonic clocks.
 - [A wall clock that was put forward is believed if another clock has run as far](decisions/carried-time.md)
+- [The procedure engine has three clocks](decisions/the-engines-clocks.md)
 - [What was hidden for its age never comes back](decisions/horizons.md). Expiry is logged, as a delete is.
 - [Raising a family's limits brings nothing back](decisions/raising-limits.md)
 

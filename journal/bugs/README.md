@@ -278,3 +278,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
 | ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed |
+| PC4 | [A deadline stood still while no coordinator was active](deadline-stood-still-in-an-outage.md) | fixed |
+| PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed |
+| SN4, SN5, RC3 | [A cancelled load was attached, and a snapshot that was kept expired](two-procedures-decided-one-thing.md) | fixed |
+| SN16, N12, BK4 | [Every undo was given up for a shortage that passed by itself](undo-gave-way-for-nothing.md) | fixed |
+| SN3, RC1, UP3 | [A second try denied what the first had done](retry-denied-what-had-happened.md) | fixed |
+| SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
+| PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
+| PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |

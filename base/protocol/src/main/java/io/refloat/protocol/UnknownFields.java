@@ -9,7 +9,15 @@ import java.util.List;
  * condition or a filter, without which the answer would be wrong, so such a request is refused.
  */
 public final class UnknownFields {
+  /** Every release has said this, and clients know the refusal by it. */
+  private static final String TOO_NEW = "this client is too new";
+
   private UnknownFields() {}
+
+  /** Whether a failure's message tells of a {@link #refusalOf}. */
+  public static boolean areRefusedBy(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains(TOO_NEW);
+  }
 
   /** Looks at no message inside this one, and is cheap enough for every item of a request. */
   public static boolean areIn(MessageOrBuilder message) {
@@ -18,10 +26,11 @@ public final class UnknownFields {
 
   /** What to tell the sender of a message that they {@link #areIn}. */
   public static String refusalOf(MessageOrBuilder message) {
-    return "this client is too new: the cluster does not know the fields %s of %s. Upgrade the cluster first"
-        .formatted(
-            message.getUnknownFields().asMap().keySet().stream().limit(10).toList(),
-            message.getDescriptorForType().getName());
+    return TOO_NEW
+        + ": the cluster does not know the fields %s of %s. Upgrade the cluster first"
+            .formatted(
+                message.getUnknownFields().asMap().keySet().stream().limit(10).toList(),
+                message.getDescriptorForType().getName());
   }
 
   /** Throws {@link IllegalArgumentException} if there is one at any depth. It is slow. */

@@ -10,6 +10,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.UndoNames;
+import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
@@ -374,7 +375,8 @@ public final class Admin {
   }
 
   /**
-   * A denial comes before the coordinator looks at the token, so it speaks only for its own copy.
+   * A denial, or an older build's refusal of a field, comes before the coordinator looks at the
+   * token, so it speaks only for its own copy.
    */
   private <Q, R> CompletableFuture<R> change(
       MethodDescriptor<Q, R> method, Q request, CompletableFuture<?> left) {
@@ -387,7 +389,8 @@ public final class Admin {
         .exceptionally(
             failure -> {
               RefloatException told = RefloatException.from(failure, true);
-              throw told.code() == Code.PERMISSION_DENIED && copies.get() > 1
+              throw (told.code() == Code.PERMISSION_DENIED || UnknownFields.areRefusedBy(told))
+                      && copies.get() > 1
                   ? told.inDoubt("at a second try")
                   : told;
             });

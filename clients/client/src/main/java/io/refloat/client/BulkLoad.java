@@ -33,6 +33,7 @@ import java.util.function.IntConsumer;
  */
 public final class BulkLoad implements AutoCloseable {
   private static final Duration RENEW_EVERY = Duration.ofSeconds(1);
+  private static final String AGAIN = "at a repeated commit";
   private static final long BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private final Admin admin;
@@ -46,9 +47,11 @@ public final class BulkLoad implements AutoCloseable {
   private ExternalSorter sorter;
   private IntConsumer progress = percent -> {};
 
-  /** Cells may have been lost by a failure, or it has been committed. */
+  /** Cells may have been lost by a failure. */
   private boolean isSpent;
 
+  private List<Long> committedOfOthers = List.of();
+  private boolean mayBeAttached;
   private boolean isCommitted;
   private volatile boolean isClosed;
 
@@ -136,15 +139,31 @@ public final class BulkLoad implements AutoCloseable {
    * effect is unknown, the same call tells the outcome.
    */
   public Operation commit(List<Long> filesOfOthers) {
-    writeFiles();
+    if (!mayBeAttached) {
+      writeFiles();
+      committedOfOthers = List.copyOf(filesOfOthers);
+    } else if (!filesOfOthers.equals(committedOfOthers)) {
+      throw RefloatException.invalid("a repeated commit must name the same files").inDoubt(AGAIN);
+    }
     var all = new LinkedHashSet<>(files);
     all.addAll(filesOfOthers);
-    Operation attached =
-        admin.run(
-            OperationRequest.attachFiles(schema.getName(), id, all).withToken("bulk load " + id));
-    isCommitted = true;
-    isSpent = true;
-    return attached;
+    try {
+      Operation attached =
+          admin.run(
+              OperationRequest.attachFiles(schema.getName(), id, all).withToken("bulk load " + id));
+      isCommitted = true;
+      mayBeAttached = true;
+      return attached;
+    } catch (RefloatException e) {
+      boolean deniesAll = e.effect() == RefloatException.Effect.NONE;
+      // Only these come from the token, and so speak for earlier calls too.
+      boolean isOutcome =
+          !isCommitted
+              && (e.code() == RefloatException.Code.ROLLED_BACK
+                  || e.code() == RefloatException.Code.INVALID);
+      mayBeAttached |= !deniesAll;
+      throw mayBeAttached && deniesAll && !isOutcome ? e.inDoubt(AGAIN) : e;
+    }
   }
 
   /**
@@ -183,7 +202,7 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   private void requireUsable() {
-    if (isSpent || isClosed) {
+    if (isSpent || mayBeAttached || isClosed) {
       throw RefloatException.invalid("the bulk load has been committed or closed, or has failed");
     }
   }

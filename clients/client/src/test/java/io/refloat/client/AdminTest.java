@@ -82,6 +82,27 @@ class AdminTest {
         });
   }
 
+  @Test
+  void soIsAnOlderCoordinatorsRefusalOfAField() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var copies = new AtomicInteger();
+          Status refusal =
+              Status.INVALID_ARGUMENT.withDescription(
+                  "this client is too new: the cluster does not know the fields [170] of SubmitRequest");
+          cluster.onSubmit =
+              _ ->
+                  failedFuture(
+                      (copies.incrementAndGet() == 1 ? Status.UNAVAILABLE : refusal)
+                          .asRuntimeException());
+
+          assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.UNKNOWN);
+          assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.NONE);
+        });
+  }
+
   private static RefloatException failureOfADrop(ScriptedCluster cluster) {
     Admin admin = cluster.connect(ClientOptions.DEFAULT).admin();
     return catchThrowableOfType(

@@ -7,8 +7,10 @@ package io.refloat.storage;
  * @param unflushedBytes the most log that a server should leave unflushed, so that the files for it
  *     will fit even if the storage fills up meanwhile
  * @param detail tells an operator which disks are full; empty if none is
+ * @param isForWantOfNodes there would be more room if the nodes that are away came back
  */
-public record StorageSpace(Level level, long unflushedBytes, String detail) {
+public record StorageSpace(
+    Level level, long unflushedBytes, String detail, boolean isForWantOfNodes) {
   /** Far from full. */
   public static final StorageSpace AMPLE = new StorageSpace(Level.AVAILABLE, Long.MAX_VALUE, "");
 
@@ -22,6 +24,10 @@ public record StorageSpace(Level level, long unflushedBytes, String detail) {
     FULL,
     /** What remains is for leases and procedures, and for a small file that lets a log go. */
     EXHAUSTED
+  }
+
+  public StorageSpace(Level level, long unflushedBytes, String detail) {
+    this(level, unflushedBytes, detail, false);
   }
 
   /** Whether so little is left that servers keep their logs short. */

@@ -39,13 +39,16 @@ import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.upgrade.VersionAnnouncer;
 import io.refloat.coordinator.upgrade.VersionSurvey;
 import io.refloat.procedure.Leader;
+import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.inspection.CoordinatorStatus;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -155,7 +158,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     fences.recentlySealed().forEach(assignments.reassigner()::readAhead);
     tick(transaction);
     new GarbageCollector(term).collect(transaction);
-    undoExpiry.run(transaction);
+    undoExpiry.schedule(transaction);
     new UnreferencedFileScan(term).schedule(transaction);
   }
 
@@ -178,8 +181,12 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     for (ClusterChange change : changes) {
       balancer.changed(state, change);
       assignments.note(state, change);
-      if (change instanceof ClusterChange.SnapshotBegun) {
-        undoExpiry.giveWayIfFull(transaction);
+      if (change instanceof ClusterChange.SnapshotBegun(var head)) {
+        undoExpiry.begun(transaction, head.name());
+      }
+      if (change instanceof ClusterChange.LoadAttached(long load)) {
+        // The operation that staged the files commits in the same record, or it could be cancelled.
+        transaction.runNow(new ProcedureId(load));
       }
       if (change instanceof ClusterChange.RecoveryEnded(var server, _)) {
         state.servers().recoveries().stream()
@@ -206,12 +213,23 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.RunTransfer transfer -> transfers.start(transfer);
         case Effect.DiscardTransfer transfer -> transfers.discard(transfer);
         case Effect.ExpectHandover handover -> assignments.expect(handover);
+        case Effect.Verify order -> checks.verify(order);
         case Effect.Start(var call) -> call.run();
       }
     }
     if (!fencing.isEmpty()) {
       assignments.reassigner().prepareForLossOf(it -> fencing.contains(it.incarnation()));
     }
+  }
+
+  @Override
+  public Duration believed(Duration passed) {
+    return time.believed(passed);
+  }
+
+  @Override
+  public OptionalLong timeOfDay() {
+    return time.timeOfDay();
   }
 
   @Override

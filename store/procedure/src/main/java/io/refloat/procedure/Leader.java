@@ -1,6 +1,8 @@
 package io.refloat.procedure;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The application's active side. One is made, from its {@link Engine}, each time that this process
@@ -27,6 +29,19 @@ public interface Leader<S, C, E> {
    * receives them checks {@link Engine#generation}. Answers go back through {@link Engine#post}.
    */
   void perform(List<E> effects);
+
+  /**
+   * How much is to go onto {@link View#clock} of the time that this process's clock has shown since
+   * the last call. That clock may leap, or run fast.
+   */
+  default Duration believed(Duration passed) {
+    return passed;
+  }
+
+  /** See {@link View#timeOfDay}. */
+  default OptionalLong timeOfDay() {
+    return OptionalLong.empty();
+  }
 
   /** A procedure's end is durable. A crash may lose this call, but never repeats it. */
   default void ended(ProcedureStatus outcome) {}

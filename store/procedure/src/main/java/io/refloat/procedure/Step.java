@@ -3,6 +3,7 @@ package io.refloat.procedure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What one run of a step can see and do. Nothing happens until the run returns. Then its changes
@@ -20,6 +21,18 @@ public interface Step<S, C, E> {
 
   /** As {@link View#clock}. */
   Duration clock();
+
+  /** As {@link View#timeOfDay}. */
+  OptionalLong timeOfDay();
+
+  /** Whether another procedure is live, and has turned back. */
+  boolean isRollingBack(ProcedureId other);
+
+  /**
+   * Whether {@link Transaction#answer} has been called since this step began. A restart forgets
+   * that, so it suits a question whose answer goes stale.
+   */
+  boolean isAnswered();
 
   /** Changes the state. */
   Step<S, C, E> change(C change);

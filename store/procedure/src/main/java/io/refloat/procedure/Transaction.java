@@ -31,16 +31,32 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
    * Submits a client's procedure, unless one with the same token is live or remembered, whose id is
    * then returned. If it has not committed within {@code deadline} it is rolled back.
    *
+   * @param dueMicros the {@link #timeOfDay} at which a later process rolls it back, or 0. Unlike
+   *     the deadline, that draws nearer while no process is active
    * @throws OverloadedException if there is no memory for it or its token. One with {@link
    *     Token#NONE} is the application's own, and is never refused
    * @throws IllegalArgumentException if the token has been used for another request
    */
-  ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline);
+  ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline, long dueMicros);
+
+  /** The same, with no time of day. */
+  default ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline) {
+    return submit(procedure, token, deadline, 0);
+  }
 
   /** The same, with a token that is only a name. */
   default ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline) {
     return submit(procedure, Token.named(token), deadline);
   }
+
+  /**
+   * Takes a procedure as far as it goes without waiting, within this record. So no cancel, deadline
+   * or other work comes between what this transaction has seen and those steps.
+   */
+  void runNow(ProcedureId id);
+
+  /** Wakes a procedure, if it is live. See {@link Step#isAnswered}. */
+  void answer(ProcedureId id);
 
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);

@@ -3,6 +3,7 @@ package io.refloat.procedure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What can be read on the core's thread. Nothing mutable may be carried away from it. */
 public interface View<S> {
@@ -12,11 +13,17 @@ public interface View<S> {
   /** For how long there has been an active process, in all. It never goes back while one lasts. */
   Duration clock();
 
+  /** In microseconds since 1970, while the {@link Leader} has more than one clock's word for it. */
+  OptionalLong timeOfDay();
+
   /** The wall clock, for display. */
   long wallMicros();
 
   /** A procedure that is live, or that ended recently enough to be remembered. */
   Optional<ProcedureStatus> procedure(ProcedureId id);
+
+  /** Whether half of the room for tokens is taken. */
+  boolean isShortOfTokens();
 
   /** Whether any procedure has had that id, even one that is forgotten. */
   boolean wasIssued(ProcedureId id);

@@ -88,7 +88,12 @@ final class FreeSpace {
       log.atLevel(level == Level.AVAILABLE ? INFO : WARN).log("Shared storage is now {}", level);
     }
     hasAssessed = true;
-    space = new StorageSpace(level, unflushedBytes(working), describe(working));
+    List<FileNodeInfo> all = List.copyOf(view.byName().values());
+    long unflushed = unflushedBytes(working);
+    boolean isForWantOfNodes =
+        levelAmong(all).compareTo(level) < 0
+            || (unflushed != Long.MAX_VALUE && unflushedBytes(all) == Long.MAX_VALUE);
+    space = new StorageSpace(level, unflushed, describe(working), isForWantOfNodes);
     // Not if every segment would need it, which would pour new data into one node's reserve.
     lendsReserves = space.isFull() || working.size() > COPIES;
     // A log cannot wait until a silent node is given up. Refusing writes can, and should.

@@ -112,6 +112,20 @@ class FullDisksTest extends FaultScenario {
     assertThat(storage.space().isFull()).isTrue();
   }
 
+  @Test
+  void aShortageSaysWhetherItWouldEndWithTheReturnOfANode() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    service.nodes().getFirst().disk().leaveFree(80 * MIB);
+
+    service.nodes().getLast().close();
+    awaitLevel(storage, Level.FULL);
+    assertThat(storage.space().isForWantOfNodes()).isTrue();
+
+    service.nodes().get(1).disk().leaveFree(80 * MIB);
+    await().atMost(PATIENCE).until(() -> !storage.space().isForWantOfNodes());
+  }
+
   private static void awaitLevel(FileService storage, Level level) {
     await().atMost(PATIENCE).until(() -> storage.space().level() == level);
   }

@@ -79,7 +79,8 @@ class RepairPlannerTest {
         new RepairPlanner(
                 segment,
                 fleet,
-                new CopyObservations(Set.copyOf(marked(holders, "?")), Set.of(), Set.of(), 0, false))
+                new CopyObservations(
+                    Set.copyOf(marked(holders, "?")), Set.of(), Set.of(), 0, false))
             .remedy(new Random(1));
 
     assertThat(remedy.map(r -> r.target().name() + " -> " + String.join(" ", r.nodesAfter())))

@@ -15,6 +15,7 @@ import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.upgrade.VersionSurvey;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
@@ -125,7 +127,18 @@ public final class AdminService {
     Token token = OperationParser.token(request);
     Duration deadline = OperationParser.deadline(request);
     String submitter = OperationParser.submitter(request);
-    return operationOf(request, token)
+    CompletableFuture<Refusable> parsed;
+    try {
+      parsed = operationOf(request, token);
+    } catch (IllegalArgumentException invalid) {
+      // A coordinator of another build may have accepted an earlier copy.
+      return engine.transact(
+          view ->
+              Submission.of(
+                      view, view.submitted(token).orElseThrow(() -> invalid), Optional.empty())
+                  .reply());
+    }
+    return parsed
         .thenCompose(
             operation ->
                 engine.transact(
@@ -138,12 +151,43 @@ public final class AdminService {
                       Refusable storable =
                           operation.storableAt(transaction.state().version().active());
                       Optional<Refusal> refusal = storable.refusal(transaction.state());
-                      ProcedureId id = transaction.submit(storable, token, deadline);
+                      refusal.ifPresent(it -> requireRoomFor(it, transaction));
+                      ProcedureId id =
+                          transaction.submit(
+                              storable, token, deadline, dueMicros(request, transaction));
                       transaction.attribute(id, submitter);
                       refusal.ifPresent(it -> transaction.cancel(id, it.message()));
                       return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
+  }
+
+  /** Half of the room for tokens is kept for requests that can be carried out. */
+  private static void requireRoomFor(Refusal refusal, View<ClusterState> view) {
+    if (view.isShortOfTokens()) {
+      throw new OverloadedException(
+          "too many requests are remembered to record this refusal: " + refusal.message());
+    }
+  }
+
+  /**
+   * Servers take writes while no coordinator is active. So that time counts towards a deadline that
+   * the caller has set, and towards the usual one of an operation that may delete those writes. It
+   * does not shorten a hold.
+   */
+  private static long dueMicros(SubmitRequest request, View<ClusterState> view) {
+    boolean mayDelete =
+        request.hasDropTable()
+            || request.hasDeleteRows()
+            || request.hasRestoreSnapshot()
+            || request.hasAlterTable();
+    if (ClusterVersion.V9.isAfter(view.state().version().active())
+        || request.hasHoldTable()
+        || (request.getDeadlineMillis() == 0 && !mayDelete)) {
+      return 0;
+    }
+    long now = view.timeOfDay().orElse(Math.max(view.wallMicros(), view.state().time().micros()));
+    return now + TimeUnit.MICROSECONDS.convert(OperationParser.deadline(request));
   }
 
   /**

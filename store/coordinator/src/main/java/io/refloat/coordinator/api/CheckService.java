@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.recovery.LossClaims;
 import io.refloat.coordinator.state.ClusterImage;
@@ -75,6 +76,10 @@ public final class CheckService {
 
   private ListLossesReply withClaims(ListLossesReply reply) {
     return reply.toBuilder().addAllClaims(claims.all()).build();
+  }
+
+  public void verify(Effect.Verify order) {
+    term.engine().post(new SourceCheck(losses, order)::run);
   }
 
   /** Those of the paths that are lost just now, which an operator is giving up. */

@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.StagedLoad;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.LostFile;
@@ -37,6 +38,9 @@ final class LossReport {
     }
     for (Snapshot snapshot : findings.image().snapshots()) {
       index.hitsOn(snapshot).forEach(hit -> report.add(hit, "snapshot " + snapshot.name()));
+    }
+    for (StagedLoad load : findings.image().loads()) {
+      index.hitsOn(load).forEach(hit -> report.add(hit, "bulk load " + load.id()));
     }
     var reply = ListLossesReply.newBuilder().setTotal(findings.losses().size());
     report.files.values().forEach(reply::addFirst);

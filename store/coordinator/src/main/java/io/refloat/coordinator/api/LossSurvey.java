@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -112,6 +113,33 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
       }
     }
     return paths;
+  }
+
+  /** A file or log that the snapshot needs, if storage has lost one that is not given up. */
+  Optional<String> anyLostOf(Snapshot snapshot) {
+    Optional<String> file =
+        anyLostOf(snapshot.files().filter(it -> !it.givenUp()).map(SortedFileRef::path).toList());
+    if (file.isPresent() || snapshot.isFlushed()) {
+      return file;
+    }
+    var index = new LossIndex(survey(Set.of()).losses());
+    return index.hitsOn(snapshot).map(hit -> hit.loss().path()).findFirst();
+  }
+
+  /** One of the sorted files that storage has lost, or does not even list. */
+  Optional<String> anyLostOf(List<String> files) {
+    var unseen = new TreeSet<>(files);
+    Optional<String> lost =
+        listLost().stream().map(it -> it.path().name()).filter(unseen::contains).findFirst();
+    while (lost.isEmpty() && !unseen.isEmpty()) {
+      String next = unseen.first();
+      String justBefore = next.substring(0, next.length() - 1);
+      term.storage()
+          .list(StorageLayout.SORTED_FILES, justBefore, PAGE)
+          .forEach(path -> unseen.remove(path.name()));
+      lost = Optional.of(next).filter(unseen::contains);
+    }
+    return lost;
   }
 
   ClusterImage image() {
@@ -211,7 +239,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     return losses;
   }
 
-  /** Those from which some shard suffers. */
+  /** Those from which some shard, snapshot or load suffers. */
   private static Stream<Loss> felt(ClusterImage image, List<Loss> losses) {
     var index = new LossIndex(losses);
     Set<String> givenUp = givenUpRuns(image);
@@ -227,6 +255,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
         .flatMap(index::hitsOn)
         .filter(hit -> !givenUp.contains(hit.loss().path()))
         .forEach(hit -> felt.add(hit.loss()));
+    image.loads().stream().flatMap(index::hitsOn).forEach(hit -> felt.add(hit.loss()));
     // A report is cut short, and what has been given up must not keep the rest out of it.
     Set<String> ordered = givenUpFiles(image);
     ordered.addAll(givenUp);

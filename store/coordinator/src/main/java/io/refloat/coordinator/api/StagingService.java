@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 /** Clients renew their bulk loads here, and servers report the files that they have written. */
 public final class StagingService {
   private static final int MOST_FILES = 250_000;
+  private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int RECORDS_PER_LEASE = 12;
 
   private final Engine<ClusterState, ClusterChange, Effect> engine;
@@ -44,12 +45,7 @@ public final class StagingService {
   private static RenewLoadReply renew(
       Transaction<ClusterState, ClusterChange, Effect> transaction, RenewLoadRequest request) {
     StagedLoad load = live(transaction, request.getLoad());
-    Duration now = transaction.clock().truncatedTo(ChronoUnit.MILLIS);
-    int percent = Math.clamp(request.getPercent(), load.percent(), 100);
-    if (percent != load.percent()
-        || now.minus(load.renewed()).compareTo(StagedLoad.LEASE.dividedBy(RECORDS_PER_LEASE)) > 0) {
-      transaction.change(new ClusterChange.LoadRenewed(load.id(), now, percent));
-    }
+    noteAlive(transaction, load, Math.clamp(request.getPercent(), load.percent(), 100));
     return RenewLoadReply.newBuilder()
         .setFolderEpoch(load.folder().value())
         .setSchema(StateWire.schema(load.schema()))
@@ -67,10 +63,25 @@ public final class StagingService {
           if (load.files().size() >= MOST_FILES) {
             throw refusal("a bulk load has at most " + MOST_FILES + " files");
           }
+          if (transaction.state().loads().stream().mapToLong(StagedLoad::heapBytes).sum()
+              >= MOST_HEAP_BYTES) {
+            throw refusal(
+                "the files of all bulk loads fill an eighth of the coordinator's heap; write fewer and larger ones, or enlarge it");
+          }
+          noteAlive(transaction, load, load.percent());
           transaction.change(
               new ClusterChange.FileStaged(load.id(), StateWire.file(request.getFile())));
           return RecordStagedFileReply.getDefaultInstance();
         });
+  }
+
+  private static void noteAlive(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, StagedLoad load, int percent) {
+    Duration now = transaction.clock().truncatedTo(ChronoUnit.MILLIS);
+    if (percent != load.percent()
+        || now.minus(load.renewed()).compareTo(StagedLoad.LEASE.dividedBy(RECORDS_PER_LEASE)) > 0) {
+      transaction.change(new ClusterChange.LoadRenewed(load.id(), now, percent));
+    }
   }
 
   private static boolean isAboutToBegin(View<ClusterState> view, long id) {

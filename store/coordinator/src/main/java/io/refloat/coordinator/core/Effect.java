@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.Transfer;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.procedure.ProcedureId;
 import java.util.List;
 
 /** Something to do in the world, once all that led to it is durable. */
@@ -31,6 +32,18 @@ public sealed interface Effect {
   /** Says that an operation will close these shards, and at once open their rows on that server. */
   record ExpectHandover(long operation, List<ShardId> shards, IncarnationId next)
       implements Effect {}
+
+  /**
+   * Rolls an operation back if storage has lost something that it is about to give a table, and
+   * otherwise answers it.
+   */
+  sealed interface Verify extends Effect {
+    ProcedureId operation();
+  }
+
+  record VerifySnapshot(ProcedureId operation, String snapshot) implements Verify {}
+
+  record VerifyLoad(ProcedureId operation, long load, List<Long> files) implements Verify {}
 
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}

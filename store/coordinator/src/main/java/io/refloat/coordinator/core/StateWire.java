@@ -33,7 +33,7 @@ public final class StateWire {
   private StateWire() {}
 
   public static RowKey key(ByteString bytes) {
-    return bytes.isEmpty() ? RowKey.UNBOUNDED : new RowKey(bytes.toByteArray());
+    return RowKey.decoded(bytes.toByteArray());
   }
 
   public static RowKeyRange range(io.refloat.protocol.table.KeyRange range) {

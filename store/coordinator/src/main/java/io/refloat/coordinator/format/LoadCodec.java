@@ -1,5 +1,6 @@
 package io.refloat.coordinator.format;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.operations.AttachFiles;
@@ -15,6 +16,7 @@ import io.refloat.protocol.bulkload.StoredLoadChange;
 import io.refloat.protocol.bulkload.StoredStageFiles;
 import io.refloat.protocol.control.SortedFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The stored forms of a bulk load, its changes and its two operations. */
@@ -34,12 +36,22 @@ final class LoadCodec {
             .setRenewedMillis(load.renewed().toMillis())
             .setPercent(load.percent())
             .setSealed(load.sealed());
-    load.files().forEach(file -> stored.addFiles(encode(file)));
-    out.bytes(stored.build().toByteArray());
+    out.messageInParts(
+        Iterables.concat(
+            List.of(stored.build()),
+            Iterables.transform(
+                load.files(), it -> StoredLoad.newBuilder().addFiles(encode(it)).build())));
   }
 
   static StagedLoad read(StateDecoder in) {
-    StoredLoad stored = in.message(StoredLoad.parser());
+    var stored = StoredLoad.newBuilder();
+    var files = new ArrayList<SortedFileRef>();
+    in.messageInParts(
+        StoredLoad.parser(),
+        part -> {
+          part.getFilesList().forEach(it -> files.add(StateWire.file(it)));
+          stored.mergeFrom(part).clearFiles();
+        });
     return new StagedLoad(
         stored.getId(),
         StateWire.schema(stored.getSchema()),
@@ -47,7 +59,7 @@ final class LoadCodec {
         Duration.ofMillis(stored.getRenewedMillis()),
         stored.getPercent(),
         stored.getSealed(),
-        stored.getFilesList().stream().map(StateWire::file).toList());
+        files);
   }
 
   static void writeChange(StateEncoder out, ClusterChange.OfLoad change) {

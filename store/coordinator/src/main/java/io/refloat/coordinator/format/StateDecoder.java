@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.CheckpointRef;
@@ -28,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -77,8 +79,7 @@ final class StateDecoder {
   }
 
   RowKey key() {
-    byte[] bytes = bytes();
-    return bytes.length == 0 ? RowKey.UNBOUNDED : new RowKey(bytes);
+    return RowKey.decoded(bytes());
   }
 
   byte[] bytes() {
@@ -93,6 +94,21 @@ final class StateDecoder {
     try {
       return parser.parseFrom(bytes());
     } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads a message that may be too large to hold, as messages that have one field each. */
+  <T> void messageInParts(Parser<T> parser, Consumer<T> each) {
+    try {
+      int outer = in.pushLimit(integer());
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        UnknownFieldSet.Builder field = UnknownFieldSet.newBuilder();
+        field.mergeFieldFrom(tag, in);
+        each.accept(parser.parseFrom(field.build().toByteArray()));
+      }
+      in.popLimit(outer);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

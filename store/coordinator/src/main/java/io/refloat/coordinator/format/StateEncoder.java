@@ -1,6 +1,8 @@
 package io.refloat.coordinator.format;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.FamilyDescriptor;
@@ -70,6 +72,13 @@ final class StateEncoder {
 
   StateEncoder bytes(byte[] value) {
     return write(() -> out.writeByteArrayNoTag(value));
+  }
+
+  /** The message that merging the parts would give. It goes through them twice, and keeps none. */
+  StateEncoder messageInParts(Iterable<? extends MessageLite> parts) {
+    number(Streams.stream(parts).mapToLong(MessageLite::getSerializedSize).sum());
+    parts.forEach(part -> write(() -> part.writeTo(out)));
+    return this;
   }
 
   /** One of {@code stored}, by its position there. */

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.gc;
 
+import com.google.common.collect.Iterables;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.operations.DeleteSnapshot;
@@ -7,12 +8,10 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
+import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
-import java.util.ArrayList;
+import io.refloat.storage.StorageSpace;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,88 +23,88 @@ import org.slf4j.LoggerFactory;
 public final class UndoExpiry {
   private static final Logger log = LoggerFactory.getLogger(UndoExpiry.class);
 
-  /** Freed space takes a while to show, so each round frees this part of what is kept. */
-  private static final int PARTS = 4;
+  /** Their deletions share a record. */
+  private static final int MOST_AT_ONCE = 1_000;
 
   private final Term term;
+  private final DiskShortage shortage = new DiskShortage();
 
   public UndoExpiry(Term term) {
     this.term = term;
   }
 
-  /** Looks now and then, for the rest of the term. */
-  public void run(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+  /**
+   * Looks now and then, for the rest of the term. Not at once: queued operations have yet to ask
+   * for their locks.
+   */
+  public void schedule(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     transaction.after(GarbageCollector.PAUSE, this::run);
+  }
+
+  private void run(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    schedule(transaction);
+    long now = transaction.timeOfDay().orElse(0);
     SnapshotRegistry snapshots = transaction.state().snapshots();
     snapshots.expiring().stream()
-        .takeWhile(it -> it.expiresMicros() <= transaction.wallMicros())
-        .filter(it -> it.hasExpired(transaction.clock(), transaction.wallMicros()))
+        .takeWhile(it -> it.expiresMicros() <= now)
+        .filter(it -> it.hasExpired(transaction.clock(), now))
+        .limit(MOST_AT_ONCE)
         .toList()
         .forEach(it -> tryToDelete(transaction, it.name(), "it has expired"));
-    if (snapshots.forUndo().isEmpty()) {
-      return;
-    }
-    deleteWhile(
-        transaction, "undo expired", it -> !it.head().timeLeft(transaction.clock()).isPositive());
-    free(
+    snapshots.forUndo().stream()
+        .takeWhile(it -> !it.head().timeLeft(transaction.clock()).isPositive())
+        .limit(MOST_AT_ONCE)
+        .toList()
+        .forEach(it -> tryToDelete(transaction, it.name(), "undo expired"));
+    long excess = snapshots.weight() - SnapshotRegistry.MOST_WEIGHT;
+    giveUp(
         transaction,
-        "too many snapshots",
-        snapshots.weight() - SnapshotRegistry.MOST_WEIGHT,
-        Snapshot::weight);
-    if (term.storage().space().isShort()) {
-      ToLongFunction<Snapshot> bytes = it -> it.totals().storedBytes();
-      long kept = snapshots.forUndo().stream().mapToLong(bytes).sum();
-      // No more than a server may leave unflushed is not worth giving up yet.
-      long excess = kept - term.storage().space().unflushedBytes();
-      free(transaction, "disks are nearly full", Math.min(excess, kept / PARTS), bytes);
-    }
-    giveWayIfFull(transaction);
+        DiskShortage.oldest(snapshots.forUndo().stream(), excess, Snapshot::weight),
+        "too many snapshots");
+    StorageSpace space = term.storage().space();
+    giveUp(
+        transaction,
+        shortage.cure(space, transaction.state(), transaction.clock()),
+        space.isFull() ? "disks are full" : "disks are nearly full");
   }
 
-  /** Also called as a snapshot is begun, so that a drop on full disks waits for no flush. */
-  public void giveWayIfFull(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    if (term.storage().space().isFull()) {
-      free(transaction, "disks are full", Long.MAX_VALUE, _ -> 0);
+  /** A drop on exhausted disks waits for no flush, since there is no room for one. */
+  public void begun(Transaction<ClusterState, ClusterChange, Effect> transaction, String name) {
+    StorageSpace space = term.storage().space();
+    if (space.level() == StorageSpace.Level.EXHAUSTED && !space.isForWantOfNodes()) {
+      List<Snapshot> unflushed =
+          transaction.state().snapshots().named(name).stream()
+              .filter(it -> it.head().isForUndo() && !it.isComplete())
+              .toList();
+      giveUp(transaction, unflushed, "disks are full");
     }
   }
 
-  private static void free(
+  private static void giveUp(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
-      String why,
-      long wanted,
-      ToLongFunction<Snapshot> size) {
-    var freed = new AtomicLong();
-    for (Snapshot gone :
-        deleteWhile(transaction, why, it -> freed.getAndAdd(size.applyAsLong(it)) < wanted)) {
-      log.warn(
-          "Snapshot {} of table {} is deleted before its day is over: {}",
-          gone.name(),
-          gone.table(),
-          why);
+      List<Snapshot> due,
+      String why) {
+    for (Snapshot snapshot : Iterables.limit(due, MOST_AT_ONCE)) {
+      if (tryToDelete(transaction, snapshot.name(), why)) {
+        log.warn(
+            "Snapshot {} of table {} is deleted before its day is over: {}",
+            snapshot.name(),
+            snapshot.table(),
+            why);
+      }
     }
   }
 
   /** Each deletion is an operation, so that operators find it and its reason among the others. */
-  private static List<Snapshot> deleteWhile(
-      Transaction<ClusterState, ClusterChange, Effect> transaction,
-      String why,
-      Predicate<Snapshot> isDue) {
-    var deleted = new ArrayList<Snapshot>();
-    for (Snapshot due :
-        transaction.state().snapshots().forUndo().stream().takeWhile(isDue).toList()) {
-      if (tryToDelete(transaction, due.name(), why)) {
-        deleted.add(due);
-      }
-    }
-    return deleted;
-  }
-
   private static boolean tryToDelete(
       Transaction<ClusterState, ClusterChange, Effect> transaction, String name, String why) {
     var deletion = new DeleteSnapshot(name);
     boolean isFree = transaction.areFree(deletion.locks(transaction.state()));
     if (isFree) {
-      transaction.attribute(transaction.submit(deletion), "cluster (" + why + ")");
+      ProcedureId id = transaction.submit(deletion);
+      transaction.attribute(id, "cluster (" + why + ")");
+      // In the record that has found the reason, which a later one might take away.
+      transaction.runNow(id);
     }
     return isFree;
   }

@@ -14,6 +14,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
+import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Step;
 import java.time.Duration;
 import java.util.List;
@@ -47,14 +48,16 @@ public record AttachFiles(
     return Plan.<ClusterState, ClusterChange, Effect>begin()
         .step("choose the files", this::seal, Step::done)
         .step("flush and close the shards", this::bringToRest, this::open)
-        .commit(
-            "attach the files", step -> check(step.change(new ClusterChange.LoadAttached(load))))
+        .commit("attach the files", this::attach)
         .then("open the shards", this::open);
   }
 
   private Next seal(Step<ClusterState, ClusterChange, Effect> step) {
     if (refusal(step.state()).isPresent()) {
       return check(step);
+    }
+    if (!files.isEmpty() && !step.isAnswered()) {
+      return step.send(new Effect.VerifyLoad(step.id(), load, files)).waitFor(step.id());
     }
     StagedLoad staged = step.state().load(load).orElseThrow();
     Map<String, SortedFileRef> byPath = staged.filesByPath();
@@ -97,6 +100,17 @@ public record AttachFiles(
     return walk(step, range).close().map(it -> step.waitFor(it.id())).orElseGet(step::done);
   }
 
+  /** A load that has been abandoned stays in the state for some steps more. */
+  private Next attach(Step<ClusterState, ClusterChange, Effect> step) {
+    return step.isRollingBack(new ProcedureId(load))
+        ? step.fail(hasEnded())
+        : check(step.change(new ClusterChange.LoadAttached(load)));
+  }
+
+  private String hasEnded() {
+    return "bulk load %d of table '%s' has ended, or never began".formatted(load, table);
+  }
+
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {
     walk(step, range).withdraw();
     return ShardSteps.openMany(step, shardsIn(step.state()));
@@ -125,9 +139,7 @@ public record AttachFiles(
         .load(load)
         .filter(it -> it.schema().name().equals(table))
         .map(it -> it.misfitIn(state).or(() -> unknownFileOf(it)))
-        .orElse(
-            Optional.of(
-                "bulk load %d of table '%s' has ended, or never began".formatted(load, table)))
+        .orElse(Optional.of(hasEnded()))
         .map(why -> new Refusal(Refusal.Kind.INVALID, why));
   }
 

@@ -61,6 +61,9 @@ public record ReplaceRows(
   }
 
   private Next findRows(Step<ClusterState, ClusterChange, Effect> step) {
+    if (!snapshot.isEmpty() && !step.isAnswered()) {
+      return step.send(new Effect.VerifySnapshot(step.id(), snapshot)).waitFor(step.id());
+    }
     sourceIn(step.state())
         .map(Snapshot::head)
         .map(

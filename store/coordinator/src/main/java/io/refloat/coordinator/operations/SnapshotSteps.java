@@ -41,7 +41,7 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
                 table.schema(),
                 range,
                 now,
-                step.wallMicros(),
+                step.timeOfDay().orElse(step.wallMicros()),
                 origin,
                 step.clock().truncatedTo(ChronoUnit.MILLIS))));
   }

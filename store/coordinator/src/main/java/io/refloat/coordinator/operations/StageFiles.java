@@ -67,7 +67,7 @@ public record StageFiles(String table, int files, int percent) implements Refusa
     if (!now.equals(this)) {
       step.remember(now);
     }
-    return step.waitFor(new StagedLoad.Key(load.id()), left);
+    return step.waitFor(new StagedLoad.Key(load.id()), left.plusMillis(1));
   }
 
   @Override

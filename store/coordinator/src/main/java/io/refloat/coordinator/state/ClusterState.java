@@ -216,6 +216,10 @@ public final class ClusterState {
     return Optional.ofNullable(loads.get(id));
   }
 
+  public Collection<StagedLoad> loads() {
+    return Collections.unmodifiableCollection(loads.values());
+  }
+
   public FileRefCounts files() {
     return files;
   }

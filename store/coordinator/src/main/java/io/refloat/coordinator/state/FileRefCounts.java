@@ -36,7 +36,7 @@ public final class FileRefCounts {
   }
 
   /** How many references a file has, given that it has any. */
-  int references(String path) {
+  public int references(String path) {
     return shared.getOrDefault(path, 1);
   }
 

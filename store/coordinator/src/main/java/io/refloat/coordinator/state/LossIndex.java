@@ -27,7 +27,12 @@ public final class LossIndex {
 
   /** A snapshot's lost logs and runs, and its lost files that nobody has given up yet. */
   public Stream<Hit> hitsOn(Snapshot snapshot) {
-    return Stream.concat(hitsOnFilesOf(snapshot), snapshot.bequests().flatMap(this::hitsOnEdits));
+    return Stream.concat(
+        hitsOnFiles(snapshot.files()), snapshot.bequests().flatMap(this::hitsOnEdits));
+  }
+
+  public Stream<Hit> hitsOn(StagedLoad load) {
+    return hitsOnFiles(load.files().stream());
   }
 
   public List<Hit> hitsOn(ShardState shard) {
@@ -50,9 +55,8 @@ public final class LossIndex {
         .map(loss -> new Hit(loss, edits.range()));
   }
 
-  private Stream<Hit> hitsOnFilesOf(Snapshot snapshot) {
-    return snapshot
-        .files()
+  private Stream<Hit> hitsOnFiles(Stream<SortedFileRef> references) {
+    return references
         .filter(file -> !file.givenUp())
         .flatMap(
             file -> Stream.ofNullable(files.get(file.path())).map(it -> new Hit(it, file.range())));

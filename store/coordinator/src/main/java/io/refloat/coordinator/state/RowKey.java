@@ -1,5 +1,7 @@
 package io.refloat.coordinator.state;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -9,6 +11,23 @@ public record RowKey(byte[] bytes) implements Comparable<RowKey> {
   public static final RowKey UNBOUNDED = new RowKey(new byte[0]);
 
   private static final int SHOWN = 64;
+
+  /** Shorter keys take less memory than it would to share them. */
+  private static final int LEAST_SHARED_BYTES = 96;
+
+  private static final Interner<RowKey> SHARED = Interners.newWeakInterner();
+
+  /**
+   * One that has been read or received. A long key is in memory only once, however many references,
+   * snapshots and copies of the state have it.
+   */
+  public static RowKey decoded(byte[] bytes) {
+    if (bytes.length == 0) {
+      return UNBOUNDED;
+    }
+    var key = new RowKey(bytes);
+    return bytes.length < LEAST_SHARED_BYTES ? key : SHARED.intern(key);
+  }
 
   public boolean isUnbounded() {
     return bytes.length == 0;

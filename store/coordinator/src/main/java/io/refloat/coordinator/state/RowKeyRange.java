@@ -12,6 +12,10 @@ public record RowKeyRange(RowKey start, RowKey end) {
     return !end.isUnbounded() && start.compareTo(end) >= 0;
   }
 
+  long keyBytes() {
+    return (long) start.bytes().length + end.bytes().length;
+  }
+
   /** Whether every key of {@code other} is in here. */
   public boolean encloses(RowKeyRange other) {
     return (start.isUnbounded() || start.compareTo(other.start) <= 0)

@@ -19,16 +19,20 @@ public record Snapshot(
   /** What a head takes in memory, as so many references. */
   private static final int WEIGHT_OF_HEAD = 8;
 
+  /** The keys for which the memory of one reference has room. */
+  private static final int KEY_BYTES_PER_REFERENCE = 1_536;
+
   /**
    * Kept up as it grows, so that asking costs nothing.
    *
+   * @param keyWeight what its long keys take in memory, as so many references
    * @param storedBytes of its files, each counted once; 0 until it is complete
    */
-  public record Totals(long references, long storedBytes, boolean damaged) {}
+  public record Totals(long references, long keyWeight, long storedBytes, boolean damaged) {}
 
   /** One that has no parts yet. */
   public static Snapshot empty(SnapshotHead head) {
-    return new Snapshot(head, List.of(), AssignmentEpoch.NONE, new Totals(0, 0, false));
+    return new Snapshot(head, List.of(), AssignmentEpoch.NONE, new Totals(0, 0, 0, false));
   }
 
   public String name() {
@@ -69,7 +73,11 @@ public record Snapshot(
 
   /** The memory that it takes in a coordinator, as so many references to files. */
   public long weight() {
-    return totals.references() + WEIGHT_OF_HEAD + head.schema().families().size() + parts.size();
+    return totals.references()
+        + totals.keyWeight()
+        + WEIGHT_OF_HEAD
+        + head.schema().families().size()
+        + parts.size();
   }
 
   /** Every reference to a sorted file, so a file may come more than once. */
@@ -86,6 +94,7 @@ public record Snapshot(
     var sum =
         new Totals(
             totals.references() + filesOf(more).count(),
+            totals.keyWeight() + more.stream().mapToLong(Snapshot::keyWeightOf).sum(),
             grown.isComplete() ? grown.countBytes() : 0,
             totals.damaged() || filesOf(more).anyMatch(SortedFileRef::givenUp));
     return new Snapshot(head, grown.parts, latest, sum);
@@ -101,6 +110,15 @@ public record Snapshot(
             .map(it -> new SnapshotPart(it.range(), it.contents().givingUp(paths, latestEpoch)))
             .toList();
     return empty(head).plus(marked, latestEpoch);
+  }
+
+  /** A part shares its end with the next, and both keys with the files that cover all of it. */
+  private static long keyWeightOf(SnapshotPart part) {
+    return part.range().start().bytes().length / KEY_BYTES_PER_REFERENCE
+        + part.contents().files().stream()
+            .filter(it -> !it.range().equals(part.range()))
+            .mapToLong(it -> it.range().keyBytes() / KEY_BYTES_PER_REFERENCE)
+            .sum();
   }
 
   private long countBytes() {

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param schema exactly the table's, since cells name their family and its limits by number
  * @param range all keys, unless a range delete left it
  * @param takenAt no later than its beginning. A clone's limits on age can be raised as of then
- * @param createdMicros the wall clock, for display
+ * @param createdMicros the cluster's time or, if that was not known, the wall clock
  * @param clock that of the procedure engine, which no wrong wall clock can hasten
  * @param expiresMicros when an operator wants it deleted, or 0 for never
  */
@@ -60,9 +60,9 @@ public record SnapshotHead(
   }
 
   /** Both clocks must say so, so that neither alone can delete it early. */
-  public boolean hasExpired(Duration engineClock, long wallMicros) {
+  public boolean hasExpired(Duration engineClock, long clusterMicros) {
     return expiresMicros != 0
-        && wallMicros >= expiresMicros
+        && clusterMicros >= expiresMicros
         && TimeUnit.MICROSECONDS.convert(engineClock.minus(clock)) >= expiresMicros - createdMicros;
   }
 

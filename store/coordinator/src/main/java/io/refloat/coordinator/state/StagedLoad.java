@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param folder the epoch under which its files lie, which the sweep leaves alone
  * @param renewed when it was last heard of, by the clock of active coordinators
  * @param sealed whether the files to attach have been chosen. Until then one may be listed twice
+ * @param heapBytes what its files take of a coordinator's memory
  */
 public record StagedLoad(
     long id,
@@ -24,12 +25,39 @@ public record StagedLoad(
     Duration renewed,
     int percent,
     boolean sealed,
-    List<SortedFileRef> files) {
+    List<SortedFileRef> files,
+    long heapBytes) {
+  /** What a file takes beside its keys, in the state and in the copy that is being saved. */
+  private static final int BYTES_PER_FILE = 512;
+
   /** A load that is not renewed for so long has been abandoned. */
   public static final Duration LEASE = Duration.ofMinutes(1);
 
   /** Is woken by each change. */
   public record Key(long id) {}
+
+  public StagedLoad(
+      long id,
+      TableDescriptor schema,
+      AssignmentEpoch folder,
+      Duration renewed,
+      int percent,
+      boolean sealed,
+      List<SortedFileRef> files) {
+    this(
+        id,
+        schema,
+        folder,
+        renewed,
+        percent,
+        sealed,
+        files,
+        files.stream().mapToLong(StagedLoad::heapBytesOf).sum());
+  }
+
+  private static long heapBytesOf(SortedFileRef file) {
+    return BYTES_PER_FILE + file.range().keyBytes();
+  }
 
   public String pathOf(long file) {
     return StorageLayout.sortedFile(folder.value(), file);
@@ -60,13 +88,14 @@ public record StagedLoad(
   }
 
   StagedLoad renewedAt(Duration clock, int percentDone) {
-    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, files);
+    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, files, heapBytes);
   }
 
   StagedLoad plus(SortedFileRef file) {
     var more = new ArrayList<>(files);
     more.add(file);
-    return new StagedLoad(id, schema, folder, renewed, percent, sealed, more);
+    return new StagedLoad(
+        id, schema, folder, renewed, percent, sealed, more, heapBytes + heapBytesOf(file));
   }
 
   StagedLoad sealedWith(List<SortedFileRef> chosen) {

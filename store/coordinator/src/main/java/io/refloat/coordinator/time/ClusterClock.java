@@ -20,6 +20,7 @@ import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +52,11 @@ final class ClusterClock {
   private final Ballot ballot;
   private final Electorate electorate;
   private final WallClockVote vote;
+  private final EnginePace pace;
   private TimeRecord latest;
   private volatile TimeRecord durable;
   private @Nullable ColdStart undecided;
+  private boolean hasDecided;
   private long decidedAt;
   private long decidedMicros;
 
@@ -70,6 +73,7 @@ final class ClusterClock {
     ballot = new Ballot(limits);
     electorate = new Electorate(record, trust);
     vote = new WallClockVote(limits, electorate, record);
+    pace = new EnginePace(timeouts);
     latest = record;
     durable = record;
     decidedMicros = record.runningMicros();
@@ -81,8 +85,26 @@ final class ClusterClock {
     return anchored;
   }
 
+  EnginePace pace() {
+    return pace;
+  }
+
   Electorate electorate() {
     return electorate;
+  }
+
+  /**
+   * The cluster's time, if other machines have just borne it out. A new cluster has only the wall
+   * clock, and nothing to lose by it.
+   */
+  OptionalLong timeOfDay() {
+    if (latest.runningMicros() == 0) {
+      return OptionalLong.of(clocks.read().wall());
+    }
+    long since = clocks.monotonic() - decidedAt;
+    return hasDecided && since <= limits.lead() && !vote.isInDoubt()
+        ? OptionalLong.of(decidedMicros + since + vote.steps().shiftMicros())
+        : OptionalLong.empty();
   }
 
   /** Whether more votes are needed soon. */
@@ -199,9 +221,7 @@ final class ClusterClock {
   Optional<TimeRecord> decided(Round round, Stakes stakes, boolean allFollowThePresentLine) {
     LocalClock.State now = anchored.now();
     long mostSlew = Math.clamp(now.monotonic() - decidedAt, 0, limits.skew()) / SLEW_DIVISOR;
-    undecided = null;
-    decidedAt = now.monotonic();
-    decidedMicros = now.running();
+    settle(now);
     if (allFollowThePresentLine) {
       vote.completeSteps(now.running());
     }
@@ -321,10 +341,17 @@ final class ClusterClock {
     LocalClock.State now = anchored.now();
     electorate.count(tally, now.running());
     vote.startCold(now, tally, origin.mayHaveLostTime(), stakes);
+    settle(now);
+    return record();
+  }
+
+  private void settle(LocalClock.State now) {
     undecided = null;
+    // A gap since the round's answers came is not in the running time yet.
+    hasDecided = now.missed() == 0;
     decidedAt = now.monotonic();
     decidedMicros = now.running();
-    return record();
+    pace.decided(decidedMicros);
   }
 
   private Tally count(LocalClock.State now) {

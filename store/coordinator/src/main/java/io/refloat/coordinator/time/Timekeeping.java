@@ -44,6 +44,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -100,6 +101,16 @@ public final class Timekeeping {
     state.readTimeFrom(clock()::confirmed);
     polledNanos = term.nanos() - term.timeouts().heartbeat().toNanos();
     askAllOfStorage();
+  }
+
+  /** As {@link io.refloat.procedure.Leader#believed}. */
+  public Duration believed(Duration passed) {
+    return (begun == null ? new EnginePace(term.timeouts()) : clock().pace()).believed(passed);
+  }
+
+  /** The cluster's time, unless it is undecided or in doubt. */
+  public OptionalLong timeOfDay() {
+    return begun == null ? OptionalLong.empty() : clock().timeOfDay();
   }
 
   public void tick() {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Lifecycle<S, C, E> {
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(5));
   private static final int RETRIES_UNTIL_STUCK = 5;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+  private static final String TOO_LATE = "its deadline passed";
 
   /** The rest given to a step that cost a process its state, and would do so again at once. */
   private static final Duration QUARANTINE = Duration.ofMinutes(10);
@@ -70,15 +72,35 @@ final class Lifecycle<S, C, E> {
       Definition<S, C, E> definition,
       @Nullable RunningProcedure<S, C, E> parent,
       Token token,
-      long deadline) {
+      long deadline,
+      long dueMicros) {
     ProcedureId id = ledger.nextId();
     boolean urgent = definition.urgent() || (parent != null && parent.urgent());
     ProcedureId parentId = parent == null ? null : parent.id();
     recorder.record(
         new Submitted(
-            id, parentId, token, definition.value(), urgent, deadline, agenda.wallMicros()));
+            id,
+            parentId,
+            token,
+            definition.value(),
+            urgent,
+            deadline,
+            dueMicros,
+            agenda.wallMicros()));
     admit(ledger.progress(id), definition);
     return id;
+  }
+
+  /** As {@link #proceed}, but nothing commits unless it is known to have time left. */
+  void proceedIfInTime(RunningProcedure<S, C, E> run) {
+    boolean wouldCommit = run.atCommit() && run.canRollBack();
+    if (wouldCommit && !agenda.timeLeft(run.progress.submitted()).isPositive()) {
+      abort(run, TOO_LATE);
+    } else if (wouldCommit && awaitsTime(run)) {
+      scheduler.sleep(run, List.of(), agenda.in(LOOK_AGAIN));
+    } else {
+      proceed(run);
+    }
   }
 
   /** Takes a procedure that is ready one step further. */
@@ -119,11 +141,30 @@ final class Lifecycle<S, C, E> {
 
   private RunningProcedure<S, C, E> admit(Progress progress, Definition<S, C, E> definition) {
     RunningProcedure<S, C, E> run = scheduler.add(progress, definition);
-    long deadline = progress.submitted().deadline();
-    if (deadline != EngineState.NEVER) {
-      run.deadline = agenda.at(deadline, () -> abort(run, "its deadline passed"));
+    if (progress.submitted().deadline() != EngineState.NEVER) {
+      watchDeadline(run, Duration.ZERO);
     }
     return run;
+  }
+
+  /** The timer goes by this process's clock alone, so it only says when to look. */
+  private void watchDeadline(RunningProcedure<S, C, E> run, Duration least) {
+    Submitted submitted = run.progress.submitted();
+    Duration left = awaitsTime(run) ? LOOK_AGAIN : agenda.timeLeft(submitted);
+    run.deadline =
+        agenda.at(
+            Math.max(agenda.in(left), agenda.in(least)),
+            () -> {
+              if (!agenda.timeLeft(submitted).isPositive()) {
+                abort(run, TOO_LATE);
+              } else if (run.canRollBack()) {
+                watchDeadline(run, LOOK_AGAIN);
+              }
+            });
+  }
+
+  private boolean awaitsTime(RunningProcedure<S, C, E> run) {
+    return run.progress.submitted().dueMicros() != 0 && agenda.bestTimeOfDay().isEmpty();
   }
 
   private boolean start(RunningProcedure<S, C, E> run) {
@@ -153,7 +194,7 @@ final class Lifecycle<S, C, E> {
   }
 
   private void runStep(RunningProcedure<S, C, E> run) {
-    var draft = new StepOutput<>(run, ledger, agenda.wallMicros());
+    var draft = new StepOutput<>(run, ledger, agenda);
     Next next;
     try {
       next = draft.fill();
@@ -169,7 +210,7 @@ final class Lifecycle<S, C, E> {
       case Next.Join() -> {
         recorder.record(new Acted(run.id(), true));
         carryOut(run, draft);
-        draft.children.forEach(child -> submit(child, run, Token.NONE, EngineState.NEVER));
+        draft.children.forEach(child -> submit(child, run, Token.NONE, EngineState.NEVER, 0));
       }
       case Next.Wait(var keys, var limit) -> {
         // Asleep before its changes are applied, because they may be what wakes it.

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** The application's hand in whichever record the core is writing. */
@@ -52,11 +53,12 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
 
   @Override
   public ProcedureId submit(Procedure<S, C, E> procedure) {
-    return core.lifecycle.submit(define(procedure), null, Token.NONE, EngineState.NEVER);
+    return core.lifecycle.submit(define(procedure), null, Token.NONE, EngineState.NEVER, 0);
   }
 
   @Override
-  public ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline) {
+  public ProcedureId submit(
+      Procedure<S, C, E> procedure, Token token, Duration deadline, long dueMicros) {
     if (token.name().length() > MAX_TOKEN_LENGTH) {
       throw new IllegalArgumentException("a token has at most " + MAX_TOKEN_LENGTH + " characters");
     }
@@ -67,7 +69,35 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
     if (!token.isNone()) {
       ledger.requireRoom();
     }
-    return core.lifecycle.submit(define(procedure), null, token, core.agenda.in(deadline));
+    return core.lifecycle.submit(
+        define(procedure), null, token, core.agenda.onLedgerIn(deadline), dueMicros);
+  }
+
+  @Override
+  public void answer(ProcedureId id) {
+    RunningProcedure<S, C, E> run = core.scheduler.find(id);
+    if (run != null) {
+      run.answered = true;
+      core.scheduler.wake(run);
+    }
+  }
+
+  @Override
+  public void runNow(ProcedureId id) {
+    RunningProcedure<S, C, E> run = core.scheduler.find(id);
+    while (run != null && core.scheduler.take(run)) {
+      core.lifecycle.proceed(run);
+    }
+  }
+
+  @Override
+  public OptionalLong timeOfDay() {
+    return core.agenda.timeOfDay();
+  }
+
+  @Override
+  public boolean isShortOfTokens() {
+    return ledger.isShortOfTokens();
   }
 
   @Override

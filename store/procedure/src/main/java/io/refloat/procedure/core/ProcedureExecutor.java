@@ -41,7 +41,7 @@ public final class ProcedureExecutor<S, C, E> {
     this.leader = leader;
     this.bugs = bugs;
     this.recorder = new Recorder<>(ledger, sleepers);
-    this.agenda = new TaskQueue(ledger, sleepers);
+    this.agenda = new TaskQueue(ledger, sleepers, leader);
     this.lifecycle = new Lifecycle<>(ledger, recorder, scheduler, agenda, bugs, this::ended);
     this.transaction = new OpenTransaction<>(this);
     ledger.live().forEach(lifecycle::resume);
@@ -52,13 +52,13 @@ public final class ProcedureExecutor<S, C, E> {
     record(() -> leader.begin(transaction), null);
   }
 
-  /** Tells the time, on the ledger's clock and on the wall. */
+  /** Tells the time, on the wall and on this process's clock, which begins at the ledger's. */
   public void setTime(long clock, long wallMicros) {
     agenda.setTime(clock, wallMicros);
   }
 
   /**
-   * When on the ledger's clock there will next be something to do, or {@link EngineState#NEVER}.
+   * When on this process's clock there will next be something to do, or {@link EngineState#NEVER}.
    */
   public long nextDue() {
     return sleepers.nextDue();
@@ -73,7 +73,7 @@ public final class ProcedureExecutor<S, C, E> {
     }
     RunningProcedure<S, C, E> run = scheduler.next();
     if (run != null) {
-      record(() -> lifecycle.proceed(run), run.id());
+      record(() -> lifecycle.proceedIfInTime(run), run.id());
     }
     return run != null;
   }
@@ -233,7 +233,7 @@ public final class ProcedureExecutor<S, C, E> {
     @Override
     public void run() {
       try {
-        if (ledger.clock() >= until || ready.test(transaction)) {
+        if (agenda.in(Duration.ZERO) >= until || ready.test(transaction)) {
           R result = read.apply(transaction);
           recorder.reply(() -> reply.succeed(result));
         } else {

@@ -27,6 +27,7 @@ final class RunningProcedure<S, C, E> {
   WaitSet.@Nullable Sleep deadline;
   boolean ready;
   boolean ended;
+  boolean answered;
 
   /** How often its step has failed or asked to be retried. */
   int failures;
@@ -94,6 +95,7 @@ final class RunningProcedure<S, C, E> {
   void leaveStep() {
     sent.clear();
     failures = 0;
+    answered = false;
     clearTrouble();
   }
 }

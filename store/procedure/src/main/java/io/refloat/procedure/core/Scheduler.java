@@ -122,12 +122,18 @@ final class Scheduler<S, C, E> {
     while (!urgent.isEmpty() || !ordinary.isEmpty()) {
       RunningProcedure<S, C, E> run = (urgent.isEmpty() ? ordinary : urgent).removeFirst();
       // It stays in the queue when it is put to sleep or removed before its turn.
-      if (run.ready) {
-        run.ready = false;
+      if (take(run)) {
         return run;
       }
     }
     return null;
+  }
+
+  /** Uses up the run's turn. False if it is not ready. */
+  boolean take(RunningProcedure<S, C, E> run) {
+    boolean wasReady = run.ready;
+    run.ready = false;
+    return wasReady;
   }
 
   @Nullable RunningProcedure<S, C, E> find(ProcedureId id) {

@@ -10,6 +10,7 @@ import io.refloat.procedure.state.EngineState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a step asks for. It is only noted, so that a run that fails leaves no trace. */
@@ -21,12 +22,12 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
 
   private final RunningProcedure<S, C, E> run;
   private final EngineState<S, C, E> ledger;
-  private final long wallMicros;
+  private final TaskQueue agenda;
 
-  StepOutput(RunningProcedure<S, C, E> run, EngineState<S, C, E> ledger, long wallMicros) {
+  StepOutput(RunningProcedure<S, C, E> run, EngineState<S, C, E> ledger, TaskQueue agenda) {
     this.run = run;
     this.ledger = ledger;
-    this.wallMicros = wallMicros;
+    this.agenda = agenda;
   }
 
   /** Runs the step, and throws if it breaks a rule that the types cannot state. */
@@ -65,7 +66,22 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
 
   @Override
   public long wallMicros() {
-    return wallMicros;
+    return agenda.wallMicros();
+  }
+
+  @Override
+  public OptionalLong timeOfDay() {
+    return agenda.timeOfDay();
+  }
+
+  @Override
+  public boolean isAnswered() {
+    return run.answered;
+  }
+
+  @Override
+  public boolean isRollingBack(ProcedureId other) {
+    return ledger.isRollingBack(other);
   }
 
   @Override

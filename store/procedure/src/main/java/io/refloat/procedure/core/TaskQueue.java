@@ -1,10 +1,16 @@
 package io.refloat.procedure.core;
 
+import io.refloat.procedure.Leader;
+import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.state.EngineState;
+import io.refloat.procedure.state.Transition.Submitted;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +18,41 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskQueue {
   private static final Duration LONGEST_DELAY = Duration.ofDays(100 * 365);
+  private static final Duration WAIT_FOR_TIME = Duration.ofSeconds(15);
 
   private final EngineState<?, ?, ?> ledger;
   private final WaitSet sleepers;
   private final Deque<Runnable> chores = new ArrayDeque<>();
-  private long wallMicros;
+  private final Leader<?, ?, ?> leader;
+  private final ProcedureId firstOwn;
 
-  TaskQueue(EngineState<?, ?, ?> ledger, WaitSet sleepers) {
+  /** This process's own, by which it waits. The ledger's gains only what the leader believes. */
+  private long clock;
+
+  private long wallMicros;
+  private long timeKnownAt;
+
+  /** As of the last {@link #setTime}, at which the ledger's clock took in the same news. */
+  private OptionalLong timeOfTurn = OptionalLong.empty();
+
+  TaskQueue(EngineState<?, ?, ?> ledger, WaitSet sleepers, Leader<?, ?, ?> leader) {
+    this.leader = leader;
+    this.firstOwn = ledger.nextId();
+    this.clock = ledger.clock();
+    this.timeKnownAt = clock;
     this.ledger = ledger;
     this.sleepers = sleepers;
   }
 
   void setTime(long clock, long wallMicros) {
     this.wallMicros = wallMicros;
-    ledger.advanceClock(clock);
+    ledger.advanceClock(
+        ledger.clock() + leader.believed(Duration.ofNanos(clock - this.clock)).toNanos());
+    this.clock = clock;
+    timeOfTurn = timeOfDay();
+    if (timeOfTurn.isPresent()) {
+      timeKnownAt = ledger.clock();
+    }
     sleepers.wakeDue(clock);
   }
 
@@ -33,12 +60,47 @@ final class TaskQueue {
     return wallMicros;
   }
 
-  /** The clock after {@code delay}. */
+  OptionalLong timeOfDay() {
+    return leader.timeOfDay();
+  }
+
+  /** The time of day or, once that has been unknown for too long to wait for, the wall clock. */
+  OptionalLong bestTimeOfDay() {
+    return timeOfTurn.isEmpty() && ledger.clock() - timeKnownAt > WAIT_FOR_TIME.toNanos()
+        ? OptionalLong.of(wallMicros)
+        : timeOfTurn;
+  }
+
+  /**
+   * What is left until a procedure's deadline. The time of day may step, so it counts only for one
+   * of an earlier process, since which the ledger's clock has stood still.
+   */
+  Duration timeLeft(Submitted submitted) {
+    var left = Duration.ofNanos(submitted.deadline() - ledger.clock());
+    boolean isDated = submitted.dueMicros() != 0 && submitted.id().compareTo(firstOwn) < 0;
+    OptionalLong now = isDated ? bestTimeOfDay() : OptionalLong.empty();
+    if (now.isEmpty()) {
+      return left;
+    }
+    var untilDue = Duration.of(submitted.dueMicros() - now.getAsLong(), ChronoUnit.MICROS);
+    return Collections.min(List.of(left, untilDue));
+  }
+
+  /** This process's clock after {@code delay}. */
   long in(Duration delay) {
+    return plus(clock, delay);
+  }
+
+  /** The ledger's clock after {@code delay}. */
+  long onLedgerIn(Duration delay) {
+    return plus(ledger.clock(), delay);
+  }
+
+  private static long plus(long nanos, Duration delay) {
     if (delay.compareTo(LONGEST_DELAY) > 0) {
       return EngineState.NEVER;
     }
-    return ledger.clock() + (delay.isNegative() ? 0 : delay.toNanos());
+    return nanos + (delay.isNegative() ? 0 : delay.toNanos());
   }
 
   void soon(Runnable chore) {

@@ -114,10 +114,7 @@ public final class EngineState<S, C, E> {
     tokens.forgetEndedBefore(oldest);
   }
 
-  /**
-   * Nanoseconds for which there has been an active process. Deadlines use this, so that neither an
-   * outage nor a jump of the wall clock rolls anything back.
-   */
+  /** Nanoseconds for which there has been an active process, as far as its leader believed it. */
   public long clock() {
     return clock;
   }
@@ -147,6 +144,17 @@ public final class EngineState<S, C, E> {
   /** The size of the live procedures, as they are stored. */
   public long liveBytes() {
     return liveBytes;
+  }
+
+  /** Whether that procedure is live, and has turned back. */
+  public boolean isRollingBack(ProcedureId id) {
+    Progress progress = live.get(id);
+    return progress != null && progress.abortReason != null;
+  }
+
+  /** Whether half of the room for tokens is taken. */
+  public boolean isShortOfTokens() {
+    return tokens.size() >= retention.mostTokens() / 2;
   }
 
   public Progress progress(ProcedureId id) {

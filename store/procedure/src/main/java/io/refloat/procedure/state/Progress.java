@@ -86,6 +86,7 @@ public final class Progress {
             value,
             old.urgent(),
             old.deadline(),
+            old.dueMicros(),
             old.wallMicros());
   }
 

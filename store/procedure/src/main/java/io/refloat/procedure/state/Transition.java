@@ -14,6 +14,7 @@ public sealed interface Transition {
    * It exists, and waits for its locks.
    *
    * @param deadline on the ledger's clock, or {@link EngineState#NEVER}
+   * @param dueMicros the same as a time of day, or 0
    */
   record Submitted(
       ProcedureId id,
@@ -22,6 +23,7 @@ public sealed interface Transition {
       byte[] value,
       boolean urgent,
       long deadline,
+      long dueMicros,
       long wallMicros)
       implements Transition {}
 

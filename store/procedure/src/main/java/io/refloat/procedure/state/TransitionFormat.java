@@ -1,5 +1,7 @@
 package io.refloat.procedure.state;
 
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.state.Transition.Aborted;
 import io.refloat.procedure.state.Transition.Acted;
 import io.refloat.procedure.state.Transition.Advanced;
@@ -24,6 +26,10 @@ final class TransitionFormat {
   private static final int ENDED = 9;
   private static final int ATTRIBUTED = 10;
   private static final int SUBMITTED = 11;
+
+  // The flags of a submission.
+  private static final int URGENT = 1;
+  private static final int DUE = 2;
 
   private TransitionFormat() {}
 
@@ -58,12 +64,29 @@ final class TransitionFormat {
 
   static void writeSubmitted(Submitted submitted, RecordEncoder out) {
     out.id(submitted.id()).id(submitted.parent()).token(submitted.token()).bytes(submitted.value());
-    out.flag(submitted.urgent()).int64(submitted.deadline()).int64(submitted.wallMicros());
+    boolean isDue = submitted.dueMicros() != 0;
+    out.int8((submitted.urgent() ? URGENT : 0) | (isDue ? DUE : 0)).int64(submitted.deadline());
+    if (isDue) {
+      out.int64(submitted.dueMicros());
+    }
+    out.int64(submitted.wallMicros());
   }
 
   static Submitted readSubmitted(RecordDecoder in) {
+    ProcedureId id = in.id();
+    ProcedureId parent = in.optionalId();
+    Token token = in.token();
+    byte[] value = in.bytes();
+    int flags = in.int8();
     return new Submitted(
-        in.id(), in.optionalId(), in.token(), in.bytes(), in.flag(), in.int64(), in.int64());
+        id,
+        parent,
+        token,
+        value,
+        (flags & URGENT) != 0,
+        in.int64(),
+        (flags & DUE) != 0 ? in.int64() : 0,
+        in.int64());
   }
 
   static void writeEnded(Ended ended, RecordEncoder out) {

@@ -43,10 +43,11 @@ public final class Rig<S, C, E> {
     final ProcedureExecutor<S, C, E> core =
         new ProcedureExecutor<>(ledger, leader, (_, bug) -> bugs.add(bug));
     boolean begun;
+    long clock = ledger.clock();
 
     boolean work() {
       if (begun) {
-        core.setTime(ledger.clock(), ledger.clock() / 1000);
+        core.setTime(clock, clock / 1000);
         return inbox.deliver(core) || core.work();
       }
       begun = true;
@@ -143,8 +144,9 @@ public final class Rig<S, C, E> {
     if (view().clock().compareTo(until) >= 0) {
       return false;
     }
-    long clock = Math.min(current.core.nextDue(), until.toNanos());
-    current.core.setTime(clock, clock / 1000);
+    current.clock =
+        Math.min(current.core.nextDue(), current.clock + until.minus(view().clock()).toNanos());
+    current.core.setTime(current.clock, current.clock / 1000);
     return true;
   }
 

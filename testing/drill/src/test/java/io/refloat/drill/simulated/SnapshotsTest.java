@@ -129,6 +129,21 @@ class SnapshotsTest extends SnapshotTestCase {
   }
 
   @Test
+  void nobodyNeedsToGiveThatFileUpForARestoreToSpareTheTable() {
+    run(
+        it -> {
+          it.run(createSnapshot("t", "s"));
+          StoragePath file = it.files().getLast();
+          it.run(compactTable("t"));
+          it.cluster().storage.delete(file);
+
+          it.assertRefused(restoreSnapshot("s").purging(), Code.ROLLED_BACK, file.name());
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+          it.run(deleteSnapshot("s"));
+        });
+  }
+
+  @Test
   void mistakesAreRefusedAndChangeNothing() {
     run(
         it -> {

@@ -1,8 +1,10 @@
 package io.refloat.cli.operations;
 
+import io.refloat.cli.frame.CommandFailure;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.SnapshotSummary;
 import picocli.CommandLine.Option;
 
@@ -27,7 +29,7 @@ abstract class UndoableCommand extends OperationCommand {
   }
 
   String nothingKept() {
-    return "This cannot be undone: room is short, or the cluster's upgrade has not been finalized.";
+    return "This cannot be undone: room is short.";
   }
 
   @Override
@@ -35,7 +37,23 @@ abstract class UndoableCommand extends OperationCommand {
     if (!confirmed) {
       return unconfirmed();
     }
-    return purge ? deletion().purging() : deletion();
+    OperationRequest deletion = deletion();
+    if (keepsUndo(admin)) {
+      return purge ? deletion.purging() : deletion;
+    }
+    if (!purge) {
+      throw new CommandFailure(
+          "this could not be undone until the cluster's upgrade is finalized: run 'refloat upgrade finalize' first, or add --purge");
+    }
+    // It is final as it is, and an older coordinator would not know the option.
+    return deletion;
+  }
+
+  /** Only the slower question is answered by every build. */
+  private static boolean keepsUndo(Admin admin) {
+    int least = ClusterVersion.V6.number();
+    return admin.status().getClusterVersion() >= least
+        || admin.upgradeStatus().getActiveVersion() >= least;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.refloat.cli.upgrade.FixtureCells.AGEING;
 import static io.refloat.cli.upgrade.FixtureCells.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.cli.Invocation;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -47,6 +48,7 @@ class StoredClusterTest {
       assertTheSplitCompletes(client.admin());
       assertShows(client, stored, "after the split");
 
+      assertNoDropIsFinalUnasked(client.admin(), cluster);
       assertFinalizes(client.admin());
       assertShows(client, stored, "after finalizing");
 
@@ -67,6 +69,14 @@ class StoredClusterTest {
     assertThat(FixtureArchive.listingOf(client))
         .as("the cells %s (see %s)", when, folder.resolve("logs"))
         .containsExactlyElementsOf(stored);
+  }
+
+  private static void assertNoDropIsFinalUnasked(Admin admin, FixtureCluster cluster) {
+    if (admin.status().getClusterVersion() < ClusterVersion.V6.number()) {
+      var drop =
+          Invocation.inProcess("table", "drop", PLAIN, "--yes", "--cluster", cluster.coordinator());
+      assertThat(drop.err()).contains("add --purge");
+    }
   }
 
   private static void assertFinalizes(Admin admin) {

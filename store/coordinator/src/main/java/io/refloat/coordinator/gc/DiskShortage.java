@@ -1,0 +1,123 @@
+package io.refloat.coordinator.gc;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.storage.StorageSpace;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the snapshots for undo that give way to a lack of room: one that lasts, and that they
+ * ease.
+ */
+final class DiskShortage {
+  /** Short, so that room is made before disks are full and writes are refused. */
+  private static final Duration LASTING = Duration.ofSeconds(5);
+
+  /**
+   * Whatever has filled disks faster than that, such as a compaction, may be about to free them.
+   */
+  private static final Duration LASTING_IF_FULL = Duration.ofSeconds(20);
+
+  /** Enough for a machine to restart. */
+  private static final Duration LASTING_WITHOUT_NODES = Duration.ofMinutes(30);
+
+  /** A snapshot that takes this long on full disks waits for a flush that has no room. */
+  private static final Duration STALLED = Duration.ofSeconds(5);
+
+  /** Counting files takes the core's time, so it rests after a count that found nothing to free. */
+  private static final Duration REST = Duration.ofSeconds(5);
+
+  /** Freed space takes a while to show, so each round frees this part of what is kept. */
+  private static final int PARTS = 4;
+
+  /** Those below this part of the average stay, and hold no more than that part together. */
+  private static final int NEGLIGIBLE = 10;
+
+  private Duration shortSince = Duration.ZERO;
+  private Duration restsUntil = Duration.ZERO;
+  private boolean wasShort;
+
+  /** Call it every round, with the engine's clock. */
+  List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
+    if (!wasShort) {
+      shortSince = now;
+    }
+    wasShort = space.isShort() || space.isFull();
+    Collection<Snapshot> kept = state.snapshots().forUndo();
+    if (!wasShort
+        || kept.isEmpty()
+        || now.minus(shortSince).compareTo(patienceWith(space)) < 0
+        || now.compareTo(restsUntil) < 0) {
+      return List.of();
+    }
+    Stream<Snapshot> stalled =
+        kept.stream()
+            .filter(it -> space.isFull() && !it.isComplete())
+            .filter(it -> now.minus(it.head().clock()).compareTo(STALLED) >= 0);
+    List<Snapshot> due = Stream.concat(stalled, worthDeleting(space, state).stream()).toList();
+    restsUntil = due.isEmpty() ? now.plus(REST) : now;
+    return due;
+  }
+
+  private static Duration patienceWith(StorageSpace space) {
+    if (space.isForWantOfNodes()) {
+      return LASTING_WITHOUT_NODES;
+    }
+    return space.isFull() ? LASTING_IF_FULL : LASTING;
+  }
+
+  /** As many of the first as it takes for their sizes to add up to {@code wanted}. */
+  static List<Snapshot> oldest(
+      Stream<Snapshot> snapshots, long wanted, ToLongFunction<Snapshot> size) {
+    var freed = new AtomicLong();
+    return snapshots.takeWhile(it -> freed.getAndAdd(size.applyAsLong(it)) < wanted).toList();
+  }
+
+  private static List<Snapshot> worthDeleting(StorageSpace space, ClusterState state) {
+    List<Snapshot> kept =
+        state.snapshots().forUndo().stream().filter(Snapshot::isComplete).toList();
+    Map<String, Long> held = bytesHeldBy(kept, state);
+    ToLongFunction<Snapshot> bytes = it -> held.getOrDefault(it.name(), 0L);
+    long total = kept.stream().mapToLong(bytes).sum();
+    // No more than a server may leave unflushed is worth giving up only on full disks.
+    long wanted =
+        space.isFull()
+            ? total - Math.min(space.unflushedBytes(), StorageSpace.SMALL_FILE_BYTES)
+            : Math.min(total - space.unflushedBytes(), total / PARTS);
+    return oldest(
+        kept.stream().filter(it -> bytes.applyAsLong(it) > total / kept.size() / NEGLIGIBLE),
+        wanted,
+        bytes);
+  }
+
+  /** By each one's name, the bytes of its dead logs and of the files that only these refer to. */
+  private static Map<String, Long> bytesHeldBy(List<Snapshot> snapshots, ClusterState state) {
+    Multiset<String> references = HashMultiset.create();
+    snapshots.stream().flatMap(Snapshot::files).forEach(it -> references.add(it.path()));
+    var held = new HashMap<String, Long>();
+    for (Snapshot snapshot : snapshots) {
+      var counted = new HashSet<String>();
+      long ofFiles =
+          snapshot
+              .files()
+              .filter(it -> state.files().references(it.path()) == references.count(it.path()))
+              .filter(it -> counted.add(it.path()))
+              .mapToLong(SortedFileRef::bytes)
+              .sum();
+      long ofLogs = snapshot.parts().stream().mapToLong(it -> it.contents().bytesToReplay()).sum();
+      held.put(snapshot.name(), ofFiles + ofLogs);
+    }
+    return held;
+  }
+}

@@ -1,0 +1,148 @@
+package io.refloat.drill.simulated;
+
+import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.holdTable;
+import static io.refloat.client.OperationRequest.truncateTable;
+import static io.refloat.client.OperationRequest.undropTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.OperationRequest;
+import io.refloat.protocol.admin.Operation.State;
+import io.refloat.simulation.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing is deleted after its deadline, or on the word of the active coordinator's clocks. */
+class DeletionByTimeTest extends SnapshotTestCase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadlinePassesWhileNoCoordinatorIsActive(boolean isAllOff) {
+    run(
+        it -> {
+          it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(6)));
+          long id = it.admin().submit(truncateTable("t").withDeadline(Duration.ofSeconds(20)));
+          if (isAllOff) {
+            it.cluster().liveServers().forEach(it.cluster()::kill);
+          }
+          coordinator(it).kill();
+          it.cluster().sleep(Duration.ofSeconds(30));
+          if (isAllOff) {
+            it.cluster().restartAll(it.cluster().storage);
+          } else {
+            it.cluster().startCoordinator(it.cluster().storage);
+          }
+
+          assertThat(it.admin().await(id).getReason()).isEqualTo("its deadline passed");
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+        });
+  }
+
+  @Test
+  void andWhileTheOnlyOneIsPaused() {
+    run(
+        it -> {
+          it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(1)));
+          long id = it.admin().submit(dropTable("t").withDeadline(Duration.ofSeconds(20)));
+          coordinator(it).pause();
+          it.cluster().sleep(Duration.ofSeconds(30));
+          coordinator(it).resume();
+
+          assertThat(it.admin().await(id).getReason()).isEqualTo("its deadline passed");
+        });
+  }
+
+  @Test
+  void soDoesTheUsualDeadlineOfADrop() {
+    run(
+        it -> {
+          it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(1)));
+          long id = it.admin().submit(dropTable("t"));
+          coordinator(it).kill();
+          it.cluster().sleep(Duration.ofMinutes(11));
+          it.cluster().startCoordinator(it.cluster().storage);
+
+          assertThat(it.admin().await(id).getReason()).isEqualTo("its deadline passed");
+        });
+  }
+
+  @Test
+  void aSnapshotExpiresByTheClustersTime() {
+    run(
+        it -> {
+          coordinator(it).jumpClock(Duration.ofHours(9));
+          it.run(createSnapshot("t", "s", now(it).plusSeconds(30)));
+          it.cluster().sleep(Duration.ofSeconds(28));
+          assertThat(it.admin().snapshot("s")).isPresent();
+          it.cluster().sleep(Duration.ofSeconds(5));
+          assertThat(it.admin().snapshot("s")).isEmpty();
+        });
+  }
+
+  @Test
+  void aLeapDeletesNoUndo() {
+    run(
+        it -> {
+          it.run(dropTable("t"));
+          leapADay(it);
+
+          it.run(undropTable("t"));
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+        });
+  }
+
+  @Test
+  void norDoesItForgetAToken() {
+    run(
+        it -> {
+          OperationRequest truncation = truncateTable("t").purging().withToken("once");
+          long id = it.run(truncation);
+          it.put("t", "later");
+          leapADay(it);
+
+          assertThat(it.run(truncation)).isEqualTo(id);
+          assertThat(it.rows("t")).containsExactly("later");
+        });
+  }
+
+  @Test
+  void aDayThatAllClocksShowDoesCount() {
+    run(
+        it -> {
+          it.run(dropTable("t"));
+          it.cluster().simulation.skip(Duration.ofHours(25));
+
+          it.cluster().await("the undo has gone", () -> it.admin().snapshots().isEmpty());
+        });
+  }
+
+  @Test
+  void aFastClockPassesNoDeadlineEarly() {
+    run(
+        it -> {
+          long id = it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(40)));
+          coordinator(it).runAt(3);
+          it.cluster().sleep(Duration.ofSeconds(35));
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.RUNNING);
+          it.cluster().sleep(Duration.ofSeconds(10));
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.ROLLED_BACK);
+        });
+  }
+
+  private static void leapADay(Session it) throws InterruptedException {
+    coordinator(it).leap(Duration.ofHours(25));
+    it.cluster().sleep(Duration.ofSeconds(10));
+  }
+
+  private static SimulatedNode coordinator(Session it) {
+    return it.cluster().node(PlainCluster.COORDINATOR.host());
+  }
+
+  private static Instant now(Session it) {
+    return Instant.EPOCH.plus(it.cluster().simulation.driver().wallMicros(), ChronoUnit.MICROS);
+  }
+}

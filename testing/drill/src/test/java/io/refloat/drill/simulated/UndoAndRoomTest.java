@@ -1,0 +1,58 @@
+package io.refloat.drill.simulated;
+
+import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.dropTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.RowChange;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What is kept for undo gives way only to a lack of room that lasts, and that it can ease. */
+class UndoAndRoomTest extends SnapshotTestCase {
+  @Test
+  void disksThatAreFullForSomeSecondsCostNoUndo() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          fillDisksFor(it, Duration.ofSeconds(15));
+
+          assertThat(it.admin().snapshot(kept)).isPresent();
+        });
+  }
+
+  @Test
+  void disksThatStayFullCostOnlyWhatFreesRoom() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          createLarge(it, "shared");
+          it.run(createSnapshot("shared", "s"));
+          String small = it.runUndoably(dropTable("t"));
+          String shared = it.runUndoably(dropTable("shared"));
+          it.runUndoably(dropTable("large"));
+          fillDisksFor(it, Duration.ofSeconds(40));
+
+          assertThat(it.admin().snapshots())
+              .map(kept -> kept.getName())
+              .containsExactlyInAnyOrder("s", small, shared);
+        });
+  }
+
+  private static void createLarge(Session it, String table) {
+    var value = new byte[2 << 20];
+    it.cluster().simulation.random().nextBytes(value);
+    it.cluster()
+        .create(table, 1)
+        .write(RowChange.of("r").put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+  }
+
+  private static void fillDisksFor(Session it, Duration time) throws InterruptedException {
+    it.cluster().storage.setCapacity(64 << 20);
+    it.cluster().storage.leaveFree(10 << 20);
+    it.cluster().sleep(time);
+    it.cluster().storage.setCapacity(Long.MAX_VALUE);
+  }
+}
