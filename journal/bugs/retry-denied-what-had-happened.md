@@ -18,7 +18,7 @@ A failure that came before the token was looked at was taken to speak for every 
 
 Once a commit may have happened, a later one only sends the same request, and any failure that is not its outcome has an unknown effect. So has a refusal of unknown fields at a second try. A coordinator that cannot parse a request now looks its token up before it refuses.
 
-At version 5 the command line refuses a confirmed drop or alteration without `--purge`. The coordinator does not, since clients of that version have no way to ask for a purge. So a program's drop is still final there.
+At version 5 the command line refuses a confirmed drop or alteration without `--purge`. The coordinator does not, since clients of that version have no way to ask for a purge. So a program's drop is still final there. That part of N12 is open, and `UndoAndRoomTest` has its expected failure.
 
 ## Tests
 

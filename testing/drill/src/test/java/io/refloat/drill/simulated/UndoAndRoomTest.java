@@ -3,10 +3,19 @@ package io.refloat.drill.simulated;
 import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What is kept for undo gives way only to a lack of room that lasts, and that it can ease. */
@@ -38,6 +47,33 @@ class UndoAndRoomTest extends SnapshotTestCase {
           assertThat(it.admin().snapshots())
               .map(kept -> kept.getName())
               .containsExactlyInAnyOrder("s", small, shared);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "N12", failsWith = "[the table or its undo]")
+  void aProgramsDropIsNotFinalUnaskedAtVersion5() {
+    PlainCluster.run(
+        cluster -> {
+          var storage = new MemoryStorage(cluster.simulation.node("other-storage"));
+          cluster.liveServers().forEach(cluster::kill);
+          cluster.kill(PlainCluster.COORDINATOR.host());
+          cluster.startCoordinator(storage, it -> it.withFirstVersion(new ClusterVersion(5)));
+          cluster.startServer("server-1", storage);
+          var driver = cluster.simulation.driver();
+          var admin =
+              RefloatClient.connect(
+                      List.of(PlainCluster.COORDINATOR),
+                      ClientOptions.DEFAULT,
+                      driver.network(),
+                      driver)
+                  .admin();
+          admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+          var _ = catchThrowable(() -> admin.run(dropTable("t")));
+
+          assertThat(admin.tables().size() + admin.snapshots().size())
+              .as("the table or its undo")
+              .isOne();
         });
   }
 
