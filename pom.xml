@@ -54,6 +54,8 @@
     <bigtable.version>2.75.1</bigtable.version>
     <hadoop.version>3.5.0</hadoop.version>
     <!-- The simulation gives virtual threads its own scheduler, which needs java.lang opened. -->
+    <!-- A module turns this to ERROR once all its chains of futures end in Callbacks.whenDone. -->
+    <lint.droppedFutures>OFF</lint.droppedFutures>
     <test.jvm>-Xmx3g -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm>
   </properties>
 
@@ -425,9 +427,8 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Two checks are off: most futures here end in a callback, and byte arrays are our
-                     keys and values, so records hold them. -->
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/lint/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.refloat -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:ExcludedFieldAnnotations=org.junit.jupiter.api.io.TempDir,picocli.CommandLine -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</arg>
+                <!-- Byte arrays are our keys and values, so records hold them. -->
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/lint/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.refloat -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:ExcludedFieldAnnotations=org.junit.jupiter.api.io.TempDir,picocli.CommandLine -Xep:FutureReturnValueIgnored:${lint.droppedFutures} -Xep:ArrayRecordComponent:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

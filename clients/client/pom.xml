@@ -15,6 +15,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <lint.droppedFutures>ERROR</lint.droppedFutures>
   </properties>
 
   <dependencies>

@@ -286,3 +286,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
 | PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
 | PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |
+| OT1 | [The printed undo of a drop returned a later table of that name](printed-undo-returned-a-namesake.md) | fixed |
+| OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |

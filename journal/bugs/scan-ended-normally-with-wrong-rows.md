@@ -14,6 +14,8 @@ Found by: an independent test of the Java client at `67bf8071`, and tests of dat
 **Options for CL2.** To have the caller pass each page's position back is exact, but leaves today's programs wrong. To count a page as taken once its rows are read would repeat pages for a program that collects them unread.
 To note only a failed `get` misses later stages. Together the last two leave one doubtful case: a later stage has read the rows, and its result was given up. There the scanner fails with `ABORTED` until that result is fetched.
 
+**The linter.** Error Prone now refuses a dropped future in the client, whose chains end in `Callbacks.whenDone`. The other modules have over 170 such places, and do not have the check yet.
+
 **What is left.** A stage that the JDK makes from several futures, as `allOf` does, is not seen. A wait that is given up there needs a `cancel` of the page before it arrives.
 
 **Tests.** Seven in `ScannerTest`, from `aPageForWhichAWaitTimedOutComesAgain` on. All failed without the fix, but for `butNotOneThatItsCallerWaitedForAgain`, which guards against repeats.

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.routing.Receipts;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
@@ -403,7 +404,13 @@ public final class Admin {
       return CompletableFuture.failedFuture(ABANDONED.asRuntimeException());
     }
     CompletableFuture<R> reply = call.get();
-    left.thenRun(() -> reply.completeExceptionally(ABANDONED.asRuntimeException()));
+    Callbacks.whenDone(
+        left,
+        (value, failure) -> {
+          if (failure == null) {
+            reply.completeExceptionally(ABANDONED.asRuntimeException());
+          }
+        });
     return reply;
   }
 

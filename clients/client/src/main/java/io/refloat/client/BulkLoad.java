@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.client.bulk.ExternalSorter;
 import io.refloat.client.bulk.FileSender;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -210,17 +211,15 @@ public final class BulkLoad implements AutoCloseable {
   /** A failure shows in the next call that needs the load. */
   private void renew() {
     if (!isClosed) {
-      admin
-          .renewLoad(id, sender.percentSent())
-          .whenComplete(
-              (reply, failure) -> {
-                RefloatException.Code code =
-                    failure == null ? null : RefloatException.from(failure, false).code();
-                if (code != RefloatException.Code.INVALID
-                    && code != RefloatException.Code.ABORTED) {
-                  environment.after(RENEW_EVERY, this::renew);
-                }
-              });
+      Callbacks.whenDone(
+          admin.renewLoad(id, sender.percentSent()),
+          (reply, failure) -> {
+            RefloatException.Code code =
+                failure == null ? null : RefloatException.from(failure, false).code();
+            if (code != RefloatException.Code.INVALID && code != RefloatException.Code.ABORTED) {
+              environment.after(RENEW_EVERY, this::renew);
+            }
+          });
     }
   }
 

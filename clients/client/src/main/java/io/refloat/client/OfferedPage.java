@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import io.refloat.environment.Callbacks;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
@@ -30,8 +31,8 @@ final class OfferedPage {
   private volatile boolean wasRead;
 
   OfferedPage(CompletableFuture<List<Row>> page, Executor callbacks) {
-    var unused =
-        RefloatException.translating(page, Rows::new, false, callbacks).handle(first::deliver);
+    Callbacks.whenDone(
+        RefloatException.translating(page, Rows::new, false, callbacks), first::deliver);
   }
 
   CompletableFuture<List<Row>> future() {

@@ -2,6 +2,7 @@ package io.refloat.client;
 
 import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure;
+import io.refloat.environment.Callbacks;
 import io.refloat.protocol.BlockingCaller;
 import java.time.Duration;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -148,16 +148,19 @@ public class RefloatException extends RuntimeException {
   static <T, R> CompletableFuture<R> translating(
       CompletableFuture<T> future, Function<T, R> result, boolean changes, Executor callbacks) {
     var translated = new CompletableFuture<R>();
-    BiConsumer<T, @Nullable Throwable> complete =
-        (value, failure) -> {
-          if (failure == null) {
-            translated.complete(result.apply(value));
-          } else {
-            translated.completeExceptionally(from(failure, changes));
-          }
-        };
     // One that has not been returned yet has no callbacks.
-    future.whenCompleteAsync(complete, future.isDone() ? Runnable::run : callbacks);
+    Executor completer = future.isDone() ? Runnable::run : callbacks;
+    Callbacks.whenDone(
+        future,
+        (value, failure) ->
+            completer.execute(
+                () -> {
+                  if (failure == null) {
+                    translated.complete(result.apply(value));
+                  } else {
+                    translated.completeExceptionally(from(failure, changes));
+                  }
+                }));
     return translated;
   }
 
@@ -185,7 +188,7 @@ public class RefloatException extends RuntimeException {
       return answer.get();
     } catch (RejectedExecutionException noSpareThreadInItsPool) {
       var answered = new CountDownLatch(1);
-      var unused = answer.whenComplete((value, failure) -> answered.countDown());
+      Callbacks.whenDone(answer, (value, failure) -> answered.countDown());
       answered.await();
       return answer.get();
     }

@@ -106,11 +106,13 @@ class NewOwnerTest {
 
           Stream.concat(Stream.of("a"), Stream.generate(() -> "z").limit(2_000))
               .forEach(
-                  start ->
-                      scene
-                          .table
-                          .scan(Scan.range(ByteString.copyFromUtf8(start), ByteString.EMPTY))
-                          .nextPageAsync());
+                  start -> {
+                    var _ =
+                        scene
+                            .table
+                            .scan(Scan.range(ByteString.copyFromUtf8(start), ByteString.EMPTY))
+                            .nextPageAsync();
+                  });
           scene.pass(ofSeconds(10));
 
           assertThat(starts).hasSize(2_002);

@@ -176,9 +176,10 @@ class OverloadTest {
       throws InterruptedException {
     for (int i = 0; i < perSecond * seconds; i++) {
       long sent = driver.nanos();
-      table
-          .writeAsync(RowChange.of("r" + i).put("f", "q", "v"))
-          .whenComplete((_, failure) -> note(failure, driver.since(sent)));
+      var _ =
+          table
+              .writeAsync(RowChange.of("r" + i).put("f", "q", "v"))
+              .whenComplete((_, failure) -> note(failure, driver.since(sent)));
       if ((i + 1) % (perSecond / 100) == 0) {
         driver.sleep(ofMillis(10));
       }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * This machine's part of a cluster of many, with a process for each node. The processes outlive
@@ -131,8 +132,13 @@ public final class DeployedMachine {
   }
 
   private boolean holdsData() {
-    return nodes().stream()
-        .map(node -> folder.data(node).toFile().list())
-        .anyMatch(names -> names != null && names.length > 0);
+    return nodes().stream().map(folder::data).anyMatch(this::mayHoldData);
+  }
+
+  /** A link leads to a disk, which may just not be mounted. */
+  private boolean mayHoldData(Path data) {
+    String[] names = data.toFile().list();
+    return (names == null ? !Files.notExists(data) : names.length > 0)
+        || Stream.of(data, data.getParent(), folder.nodes()).anyMatch(Files::isSymbolicLink);
   }
 }

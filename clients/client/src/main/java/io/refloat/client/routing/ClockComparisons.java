@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
@@ -70,16 +71,16 @@ final class ClockComparisons {
       return;
     }
     var request = CompareRequest.newBuilder().setClient(showing.caller).setMachine(showing.caller);
-    Network.withoutThrowing(() -> call.apply(request.setWallMicros(micros).build()))
-        .whenComplete(
-            (reading, failure) -> {
-              if (reading == null || reading.getProcess() == 0) {
-                synchronized (alone) {
-                  alone.remove(showing.node);
-                }
-              }
-              showings.remove(showing);
-            });
+    Callbacks.whenDone(
+        Network.withoutThrowing(() -> call.apply(request.setWallMicros(micros).build())),
+        (reading, failure) -> {
+          if (reading == null || reading.getProcess() == 0) {
+            synchronized (alone) {
+              alone.remove(showing.node);
+            }
+          }
+          showings.remove(showing);
+        });
   }
 
   void close() {
@@ -107,14 +108,14 @@ final class ClockComparisons {
             .setWallMicros(environment.wallMicros())
             .setMonotonicMicros(ProcessClocks.monotonicMicros(environment))
             .build();
-    Network.withoutThrowing(() -> call.apply(request))
-        .whenComplete(
-            (reading, failure) -> {
-              if (reading == null || reading.getProcess() == 0 || closed) {
-                nodes.remove(node);
-              } else {
-                show(node, call, reading);
-              }
-            });
+    Callbacks.whenDone(
+        Network.withoutThrowing(() -> call.apply(request)),
+        (reading, failure) -> {
+          if (reading == null || reading.getProcess() == 0 || closed) {
+            nodes.remove(node);
+          } else {
+            show(node, call, reading);
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.data.Refusal;
 import java.util.ArrayDeque;
@@ -118,9 +119,8 @@ final class DirectLane {
 
   private void send(@Nullable Call call) {
     if (call != null) {
-      books
-          .send(server, call.attempts)
-          .whenComplete((reply, failure) -> heard(call, reply, failure));
+      Callbacks.whenDone(
+          books.send(server, call.attempts), (reply, failure) -> heard(call, reply, failure));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.client.routing;
 
 import io.grpc.Status;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
@@ -111,7 +112,8 @@ final class Dispatcher {
     CompletableFuture<RequestKind.Reply> part =
         Network.withoutThrowing(call)
             .thenCompose(it -> receipts.check(sent.call.link().server, sent.call.attempts(), it));
-    Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
+    Runnable listen =
+        () -> Callbacks.whenDone(part, (reply, failure) -> heardFrom(sent, reply, failure));
     if (part.isDone()) {
       environment.after(Duration.ZERO, listen);
     } else {

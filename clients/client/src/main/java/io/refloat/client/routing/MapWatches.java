@@ -1,6 +1,7 @@
 package io.refloat.client.routing;
 
 import io.grpc.Status;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -90,21 +91,20 @@ final class MapWatches {
     }
     var request = watch.request().toBuilder().setWaitMillis(WAIT_MILLIS);
     receipts.putFencesKnown(request::setFencesKnown);
-    coordinator
-        .call(AdminGrpc.getWatchMapMethod(), request.build(), TIMEOUT)
-        .whenComplete(
-            (reply, failure) -> {
-              synchronized (this) {
-                loneCalls--;
-              }
-              if (failure == null) {
-                receipts.heard(reply.getLogEnds());
-                showClockIf(reply.getIsAlone());
-                watch.reply().complete(reply);
-              } else {
-                watch.reply().completeExceptionally(failure);
-              }
-            });
+    Callbacks.whenDone(
+        coordinator.call(AdminGrpc.getWatchMapMethod(), request.build(), TIMEOUT),
+        (reply, failure) -> {
+          synchronized (this) {
+            loneCalls--;
+          }
+          if (failure == null) {
+            receipts.heard(reply.getLogEnds());
+            showClockIf(reply.getIsAlone());
+            watch.reply().complete(reply);
+          } else {
+            watch.reply().completeExceptionally(failure);
+          }
+        });
   }
 
   private void showClockIf(boolean coordinatorIsAlone) {
@@ -134,26 +134,25 @@ final class MapWatches {
       }
       // A second copy is not held, since the answer to the first may have been lost.
       var copies = new AtomicInteger();
-      coordinator
-          .callAfresh(
+      Callbacks.whenDone(
+          coordinator.callAfresh(
               AdminGrpc.getWatchMapsMethod(),
               () ->
                   copies.incrementAndGet() > 1
                       ? request.toBuilder().clearWaitMillis().build()
                       : request,
-              TIMEOUT)
-          .whenComplete(
-              (reply, failure) -> {
-                if (reply == null) {
-                  failed(Objects.requireNonNull(failure));
-                } else if (reply.getForgotten() && request.getOpens()) {
-                  turnedDown();
-                } else if (copies.get() > 1) {
-                  start(end());
-                } else {
-                  environment.start("update-maps", () -> heard(reply));
-                }
-              });
+              TIMEOUT),
+          (reply, failure) -> {
+            if (reply == null) {
+              failed(Objects.requireNonNull(failure));
+            } else if (reply.getForgotten() && request.getOpens()) {
+              turnedDown();
+            } else if (copies.get() > 1) {
+              start(end());
+            } else {
+              environment.start("update-maps", () -> heard(reply));
+            }
+          });
     }
 
     private @Nullable WatchMapsRequest nextRequest() {

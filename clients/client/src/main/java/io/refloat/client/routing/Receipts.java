@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.Status;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
@@ -248,11 +249,10 @@ public final class Receipts {
   /** Has a new coordinator confirm the operations. Never blocks. */
   public void reportIfNeeded() {
     if (needsReport() && !reporting.getAndSet(true)) {
-      ask()
-          .whenComplete(
-              (done, failure) ->
-                  environment.after(
-                      needsReport() ? REPORT_EVERY : Duration.ZERO, this::reportAgain));
+      Callbacks.whenDone(
+          ask(),
+          (done, failure) ->
+              environment.after(needsReport() ? REPORT_EVERY : Duration.ZERO, this::reportAgain));
     }
   }
 

@@ -2,6 +2,7 @@ package io.refloat.client.routing;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.ScanKeys;
 import io.refloat.protocol.data.Change;
@@ -102,10 +103,12 @@ final class Request {
   /** Runs an action at an event. Once all requests have ended, the event no longer holds them. */
   static void unlessEnded(List<Request> requests, CompletableFuture<?> event, Runnable action) {
     var ended = requests.stream().map(each -> each.result).toArray(CompletableFuture<?>[]::new);
-    event.runAfterEither(
-        CompletableFuture.allOf(ended),
-        () -> {
-          if (event.isDone() && !requests.stream().allMatch(each -> each.result.isDone())) {
+    Callbacks.whenDone(
+        event.runAfterEither(CompletableFuture.allOf(ended), () -> {}),
+        (either, failure) -> {
+          if (failure == null
+              && event.isDone()
+              && !requests.stream().allMatch(each -> each.result.isDone())) {
             action.run();
           }
         });

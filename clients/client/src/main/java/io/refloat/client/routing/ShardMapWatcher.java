@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
+import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.WatchMapRequest;
@@ -65,8 +66,9 @@ final class ShardMapWatcher {
     long askedBelow = listener.nextNumber();
     turns.afterwards(
         () ->
-            MapUpdate.fetch(request, watches::watch)
-                .whenComplete((news, failure) -> heard(askedBelow, news, failure)));
+            Callbacks.whenDone(
+                MapUpdate.fetch(request, watches::watch),
+                (news, failure) -> heard(askedBelow, news, failure)));
   }
 
   private void heard(long askedBelow, @Nullable MapUpdate news, @Nullable Throwable failure) {

@@ -199,7 +199,7 @@ public final class TableCommand {
 
     @Override
     String undoCommand(SnapshotSummary kept) {
-      return "refloat table undrop " + kept.getTable();
+      return "refloat table clone " + kept.getName() + " " + kept.getTable();
     }
   }
 

@@ -527,6 +527,19 @@ class StoreCommandsTest {
     fail("table undrop regret-copy", "no dropped table");
   }
 
+  @Test
+  void thePrintedUndoOfADropReturnsThatTableAndNoLaterNamesake() {
+    succeed("table create twice --family a");
+    succeed("put twice row a:q kept");
+    String advice = succeed("table drop twice --yes").err().strip();
+    succeed("table create twice --family a");
+    succeed("table drop twice --yes");
+
+    succeed(advice.substring(advice.indexOf("table ")));
+
+    assertThat(succeed("scan twice --tsv").out()).isEqualTo("row\ta:q\tkept\n");
+  }
+
   /** Hazard 8: a table or family is created again under its old name. */
   @Test
   void whatWasDroppedDoesNotComeBackWithItsName() {

@@ -63,6 +63,12 @@ class MachineCommandsTest {
     assertThat(ChildJvm.mentioning(folder)).isEmpty();
     String renamed = up(STORE, "--file-nodes 3").replace("--host " + STORE, "--host other");
     assertThat(refloat(renamed).err()).contains("holds the data of " + STORE);
+    Path nodes = Path.of(server.get("log").asText()).getParent().resolveSibling("nodes");
+    Path away = Files.move(nodes, folder.resolve("away"));
+    Files.createSymbolicLink(nodes, folder.resolve("unmounted"));
+    assertThat(refloat(renamed).err()).contains("holds the data of " + STORE);
+    Files.delete(nodes);
+    Files.move(away, nodes);
 
     succeed("machine up" + dirOf(CONTROL));
     succeed("machine up" + dirOf(STORE));
