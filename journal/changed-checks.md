@@ -305,3 +305,10 @@ These verdicts are from version 8. Where a row does not say that we ran somethin
 | Chaos through a gateway | A needless refusal passes |
 | Chaos's eager balancer | It is still an option. CI's minute of chaos and the check of the promises have it, and [the latter fails on two cores](runs/promise-check-version-8.md#what-failed) |
 | The first run on separate machines | Its last 13 s were never repeated with automatic splits |
+
+## At cluster version 9
+
+Neither change has been checked independently yet.
+
+- `ArchitectureTest` lets one method make a timed wait: `OfferedPage.Stage.get`, which only passes on the application's own.
+- `StoredFormatsTest` names version 9. Only the procedures' samples have changed.

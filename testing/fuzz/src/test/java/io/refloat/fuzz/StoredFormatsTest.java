@@ -11,20 +11,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               8, eeb46b63",
-    "LOG_ENTRY,          8, 8f0377ed",
-    "BLOCK,              8, ca66ba06",
-    "COLUMN_BLOCK,       8, c99480a8",
-    "SORTED_FILE,        8, 066fd1d9",
-    "SUMMARIZED_FILE,    8, d7a7b5d9",
-    "DEDUP_TABLE,        8, e8264628",
-    "MANIFEST,           8, 9c999c05",
-    "LOCATOR,            8, 49594c69",
-    "FRAMES,             8, cdf6962c",
-    "CATALOG_COMMAND,    8, 0f10f5b9",
-    "CATALOG_SNAPSHOT,   8, 0741d8cd",
-    "PROCEDURE_LOG,      8, 69901d99",
-    "PROCEDURE_SNAPSHOT, 8, 6d66b8dd",
+    "EDIT,               9, eeb46b63",
+    "LOG_ENTRY,          9, 8f0377ed",
+    "BLOCK,              9, ca66ba06",
+    "COLUMN_BLOCK,       9, c99480a8",
+    "SORTED_FILE,        9, 066fd1d9",
+    "SUMMARIZED_FILE,    9, d7a7b5d9",
+    "DEDUP_TABLE,        9, e8264628",
+    "MANIFEST,           9, 9c999c05",
+    "LOCATOR,            9, 49594c69",
+    "FRAMES,             9, cdf6962c",
+    "CATALOG_COMMAND,    9, 0f10f5b9",
+    "CATALOG_SNAPSHOT,   9, 0741d8cd",
+    "PROCEDURE_LOG,      9, 69901d99",
+    "PROCEDURE_SNAPSHOT, 9, c4104373",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

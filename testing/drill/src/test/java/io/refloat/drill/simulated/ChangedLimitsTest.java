@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.BulkLoad;
@@ -24,7 +25,7 @@ class ChangedLimitsTest extends SnapshotTestCase {
           PlainCluster cluster = session.cluster();
           session.run(alter(F.withMaxAge(ofSeconds(10))));
           session.put("t", "1 before");
-          String other = session.admin().shards("t").getLast().server().getName();
+          String other = requireNonNull(session.admin().shards("t").getLast().server()).getName();
           assertThat(other).isNotEqualTo(cluster.ownerOf("t").getName());
           cluster.node(other).pause();
           long raise = session.admin().submit(alter(F.withMaxAge(ofDays(1))));
