@@ -63,7 +63,7 @@ class MachineCommandsTest {
     assertThat(ChildJvm.mentioning(folder)).isEmpty();
     String renamed = up(STORE, "--file-nodes 3").replace("--host " + STORE, "--host other");
     assertThat(refloat(renamed).err()).contains("holds the data of " + STORE);
-    Path nodes = Path.of(server.get("log").asText()).getParent().resolveSibling("nodes");
+    Path nodes = Path.of(server.get("log").asText()).resolve("../../nodes").normalize();
     Path away = Files.move(nodes, folder.resolve("away"));
     Files.createSymbolicLink(nodes, folder.resolve("unmounted"));
     assertThat(refloat(renamed).err()).contains("holds the data of " + STORE);
