@@ -7,11 +7,11 @@ import io.refloat.procedure.ProcedureStatus.State;
 import io.refloat.procedure.ProcedureStatus.Steps;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.ProcedureOutcome;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Describes procedures, live or ended, for operators. */
@@ -92,8 +92,7 @@ final class Statuses {
     long deadline = run.progress.submitted().deadline();
     return deadline == EngineState.NEVER || run.committed() || run.progress.abortReason() != null
         ? 0
-        : tasks.wallMicros()
-            + TimeUnit.MICROSECONDS.convert(tasks.timeLeft(run.progress.submitted()));
+        : tasks.wallMicros() + micros(tasks.timeLeft(run.progress.submitted()));
   }
 
   private static State stateOf(RunningProcedure<?, ?, ?> run) {
@@ -124,5 +123,9 @@ final class Statuses {
         outcome.submittedMicros(),
         outcome.ended().wallMicros(),
         0);
+  }
+
+  private static long micros(Duration time) {
+    return time.toSeconds() * 1_000_000 + time.toNanosPart() / 1_000;
   }
 }

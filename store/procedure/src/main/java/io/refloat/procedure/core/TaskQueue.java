@@ -5,7 +5,6 @@ import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.state.EngineState;
 import io.refloat.procedure.state.Transition.Submitted;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -82,7 +81,7 @@ final class TaskQueue {
     if (now.isEmpty()) {
       return left;
     }
-    var untilDue = Duration.of(submitted.dueMicros() - now.getAsLong(), ChronoUnit.MICROS);
+    var untilDue = ofMicros(submitted.dueMicros() - now.getAsLong());
     return Collections.min(List.of(left, untilDue));
   }
 
@@ -117,5 +116,9 @@ final class TaskQueue {
 
   @Nullable Runnable nextChore() {
     return chores.pollFirst();
+  }
+
+  private static Duration ofMicros(long micros) {
+    return Duration.ofSeconds(micros / 1_000_000, micros % 1_000_000 * 1_000);
   }
 }

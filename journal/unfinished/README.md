@@ -1,0 +1,26 @@
+# Fixes that are written and not merged
+
+None of these has passed CI. Apply one with `git apply --3way`, finish it, and delete it here.
+
+| patch | for | state |
+|---|---|---|
+| [gateway](gateway.patch) | GW1 to GW6, GW8 to GW11, CL20, N4 | Most of the gateway's tests pass. Not linted, and no reproduction was run. GW4's example was never compiled, GW6, GW10 and CL20 are cured only in part, and N23's listed test does not exist |
+| [limits](limits.patch) | PC3, and the timestamps of loads | Unknown |
+| [storage](storage.patch) | RV1 and ST9 | Unknown. ST4 stays open |
+| [ranges](ranges.patch) | SN1, SN2, SN9 | The wait for a compaction passes its test. The paged open does not compile |
+| [known](known.patch) | Expected failures for about 35 open bugs | Not known to have run |
+| [oldlogs](oldlogs.patch) | Tests of K34's undone move, CL17 and N6 | They fail, and are not marked. CL6's never failed, so drop it |
+
+## Designs, from reading alone
+
+- **K34.** Servers repeat their recent opens and closes, and a successor adopts them in order of epoch if their files match its state. That would not cure lost splits or merges.
+- **CL17.** Confirm operations at the first map, and whenever the generation differs from the one that last confirmed.
+- **N6.** `check` lists lost names under `procedures/`. The coordinator then saves its own ledger, since `Snapshotter` builds only from storage.
+
+## Leads to lost data, none reproduced
+
+- The coordinators' log goes back to a closing shard, whose owner answers the repeated close before it repeats its handover.
+- After it has gone back, a lost epoch is given to another shard before the first heartbeat.
+- The undo of a drop leaves out cleared files and their write history, so a retry may bring a deleted row back.
+- A given deadline may run late if all machines are suspended, with no takeover.
+- A file is lost between a restore's check and its commit.
