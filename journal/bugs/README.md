@@ -36,6 +36,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
+| ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | open |
 
 ## Fixed
 
@@ -288,3 +289,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |
 | OT1 | [The printed undo of a drop returned a later table of that name](printed-undo-returned-a-namesake.md) | fixed |
 | OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |
+| RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |
+| ST9 (N28) | [A node with a hung disk would not say that its copy was empty](dead-disk-withheld-an-empty-copy.md) | fixed |

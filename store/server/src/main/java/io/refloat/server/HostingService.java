@@ -86,9 +86,9 @@ final class HostingService {
 
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
     WalSplitter stretches = living(request.getSplitterIncarnation()).stretches();
-    var groups =
+    var answer =
         stretches.take(RecoveryWire.decode(request), RecoveryContext.SPLITTER_ANSWERS_WITHIN);
-    return RecoveryWire.encode(groups);
+    return RecoveryWire.encode(answer);
   }
 
   private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request) {

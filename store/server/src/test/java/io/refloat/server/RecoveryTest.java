@@ -91,6 +91,38 @@ class RecoveryTest {
         });
   }
 
+  /** As a writer leaves that could get no next segment. Its size is only an estimate. */
+  @Test
+  void aLongStretchIsHeldOnlyPieceByPiece() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir");
+          TestServer splitter = bed.server("splitter");
+          ShardRecord shard = bed.newShardOn(server);
+          ShardRecord heavy = bed.newShardOn(server);
+          server.storage().inject(new Gate(Call.COMMIT_FILE, ""));
+          for (String row : rows(30)) {
+            server.put(heavy, row, "x".repeat(1 << 20));
+            server.write(bed.changes.increment(shard, "n", 1));
+          }
+          server.node().kill();
+          DeadLog.Builder log = bed.bequeath(server.incarnation()).toBuilder();
+          long end = log.getTailList().getLast().getEndEntry();
+          log.clearTail().addTailBuilder().setEndEntry(end).setBytes(1 << 20);
+          log.clearSplitters()
+              .addSplittersBuilder()
+              .setIncarnation(splitter.incarnation())
+              .setAddress(splitter.server().address().toString());
+
+          assertThat(open(heir, shard, log.build())).isEqualTo(State.DONE);
+
+          assertThat(heir.inspect().getStretchesFetched()).isEqualTo(2);
+          assertThat(heir.write(bed.changes.increment(shard, "n", 0)).getCounters(0)).isEqualTo(30);
+        });
+  }
+
   /** As a writer leaves that keeps moving away from slow disks, with nothing split ahead. */
   @Test
   void aTailOfThousandsOfTinyStretchesIsRecovered() {

@@ -207,13 +207,14 @@ final class CopiesService implements AutoCloseable {
 
   /**
    * A witness answers from memory, so a fence does not wait for its disk. But not once that is
-   * dead, or a sealer could for ever choose a length that nobody can supply.
+   * dead, or a sealer could for ever choose a length that nobody can supply. An empty copy has
+   * nothing to supply.
    */
   private Optional<RevokeReply> revokeAsWitness(RevokeRequest request) {
     Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
     if (copy.isPresent()) {
       FrameRange synced = copy.get().revoke();
-      if (copy.get().token() == request.getToken() && !probe.isDead()) {
+      if (copy.get().token() == request.getToken() && (synced.isEmpty() || !probe.isDead())) {
         return Optional.of(revokeReply(Standing.WITNESS, synced, copy.get().acknowledged().end()));
       }
     }

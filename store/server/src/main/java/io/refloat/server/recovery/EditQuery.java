@@ -8,6 +8,11 @@ import java.util.SortedMap;
  *
  * @param flushedThrough for each epoch that is wanted, the last counter that is not
  * @param allowanceBytes the smallest groups are handed over, for as long as they fit in this
+ * @param mayStopEarly whether the answer may cover only the first piece of a long stretch
  */
 public record EditQuery(
-    long dead, Span stretch, SortedMap<Long, Long> flushedThrough, long allowanceBytes) {}
+    long dead,
+    Span stretch,
+    SortedMap<Long, Long> flushedThrough,
+    long allowanceBytes,
+    boolean mayStopEarly) {}

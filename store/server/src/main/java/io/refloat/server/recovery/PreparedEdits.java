@@ -56,10 +56,11 @@ public final class PreparedEdits {
     var question = new Question(splitter, owner, stretch, epochs);
     long bytes = LogEntryCodec.GREATEST_RATIO * stretch.bytes();
     if (epochs.isEmpty() || !memory.holdAll(bytes)) {
-      var _ = WalSpanSource.send(network, splitter, new EditQuery(owner, stretch, NO_EPOCHS, 0));
+      var _ =
+          WalSpanSource.send(network, splitter, new EditQuery(owner, stretch, NO_EPOCHS, 0, true));
       return;
     }
-    var query = new EditQuery(owner, stretch, epochs, bytes);
+    var query = new EditQuery(owner, stretch, epochs, bytes, true);
     var answer = new Answer(WalSpanSource.send(network, splitter, query), bytes);
     if (answers.putIfAbsent(question, answer) == null) {
       environment.after(keptFor, () -> remove(question).ifPresent(it -> it.reply.cancel(false)));
@@ -72,7 +73,7 @@ public final class PreparedEdits {
   /** The call that has asked for just these edits. The caller then accounts for their memory. */
   Optional<CompletableFuture<FetchEditsReply>> take(Splitter splitter, EditQuery wanted) {
     return remove(new Question(splitter, wanted.dead(), wanted.stretch(), wanted.flushedThrough()))
-        .filter(answer -> answer.heldBytes <= wanted.allowanceBytes())
+        .filter(answer -> wanted.mayStopEarly() && answer.heldBytes <= wanted.allowanceBytes())
         .map(Answer::reply)
         .filter(reply -> !reply.isCompletedExceptionally());
   }

@@ -64,12 +64,14 @@ public final class RecoveryWire {
         request.getDeadIncarnation(),
         decode(request.getStretch()),
         decode(request.getEpochsList()),
-        request.getAllowanceBytes());
+        request.getAllowanceBytes(),
+        request.getMayStopEarly());
   }
 
-  public static FetchEditsReply encode(Optional<List<EditGroup>> groups) {
-    var reply = FetchEditsReply.newBuilder().setWorking(groups.isEmpty());
-    for (EditGroup group : groups.orElse(List.of())) {
+  public static FetchEditsReply encode(Optional<EditAnswer> answer) {
+    var reply = FetchEditsReply.newBuilder().setWorking(answer.isEmpty());
+    answer.ifPresent(it -> reply.setStoppedAt(it.stoppedAt()));
+    for (EditGroup group : answer.map(EditAnswer::groups).orElse(List.of())) {
       List<ByteString> chunks =
           group.content().stream().map(UnsafeByteOperations::unsafeWrap).toList();
       reply
@@ -87,7 +89,8 @@ public final class RecoveryWire {
         FetchEditsRequest.newBuilder()
             .setSplitterIncarnation(splitter.incarnation())
             .setDeadIncarnation(wanted.dead())
-            .setAllowanceBytes(wanted.allowanceBytes());
+            .setAllowanceBytes(wanted.allowanceBytes())
+            .setMayStopEarly(wanted.mayStopEarly());
     Span stretch = wanted.stretch();
     request
         .getStretchBuilder()
@@ -103,13 +106,15 @@ public final class RecoveryWire {
     return request.build();
   }
 
-  static List<EditGroup> decode(FetchEditsReply reply) {
-    return reply.getGroupsList().stream()
-        .map(
-            it ->
-                new EditGroup(
-                    it.getEpoch(), it.getEdits(), it.getBytes(), contentOf(it.getContent())))
-        .toList();
+  static EditAnswer decode(FetchEditsReply reply) {
+    List<EditGroup> groups =
+        reply.getGroupsList().stream()
+            .map(
+                it ->
+                    new EditGroup(
+                        it.getEpoch(), it.getEdits(), it.getBytes(), contentOf(it.getContent())))
+            .toList();
+    return new EditAnswer(groups, reply.getStoppedAt());
   }
 
   private static List<ByteBuffer> contentOf(ByteString content) {

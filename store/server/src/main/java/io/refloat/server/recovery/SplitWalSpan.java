@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * a group is dropped as soon as it has been handed over.
  */
 final class SplitWalSpan {
+  private final long stoppedAt;
+
   // Guarded by this.
   private final Map<Long, EditBuffer> groups;
   private final Set<Long> handedOver = new HashSet<>();
@@ -50,12 +52,13 @@ final class SplitWalSpan {
       return group;
     }
 
-    SplitWalSpan build() {
-      return new SplitWalSpan(groups);
+    SplitWalSpan build(long stoppedAt) {
+      return new SplitWalSpan(groups, stoppedAt);
     }
   }
 
-  private SplitWalSpan(Map<Long, EditBuffer> groups) {
+  private SplitWalSpan(Map<Long, EditBuffer> groups, long stoppedAt) {
+    this.stoppedAt = stoppedAt;
     this.groups = groups;
     bytes = groups.values().stream().mapToLong(EditBuffer::bytes).sum();
   }
@@ -66,11 +69,12 @@ final class SplitWalSpan {
   }
 
   synchronized boolean stillHas(EditQuery wanted) {
-    return wanted.flushedThrough().keySet().stream().noneMatch(handedOver::contains);
+    return (stoppedAt == EditAnswer.WHOLE || wanted.mayStopEarly())
+        && wanted.flushedThrough().keySet().stream().noneMatch(handedOver::contains);
   }
 
   /** A group for each wanted epoch that has unflushed edits here, unless one is no longer here. */
-  synchronized Optional<List<EditGroup>> take(EditQuery wanted) {
+  synchronized Optional<EditAnswer> take(EditQuery wanted) {
     if (!stillHas(wanted)) {
       return Optional.empty();
     }
@@ -96,7 +100,7 @@ final class SplitWalSpan {
               ? new EditGroup(group.epoch(), edits, group.editBytes(), List.of())
               : handOver(group, edits));
     }
-    return Optional.of(taken);
+    return Optional.of(new EditAnswer(taken, stoppedAt));
   }
 
   /** Hands over the last {@code edits} of a group. */

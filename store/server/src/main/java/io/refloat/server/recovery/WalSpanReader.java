@@ -11,6 +11,8 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,24 +38,31 @@ final class WalSpanReader {
     this.environment = environment;
   }
 
-  /** Gives the edits of each entry to {@code consumer} once, in order. */
-  void forEach(Consumer<byte[]> consumer) throws InterruptedException {
+  /**
+   * Gives the edits of each entry to {@code consumer} once, in order, until they make {@code
+   * enoughBytes}. Returns the first entry that it has not given.
+   */
+  long forEach(long enoughBytes, Consumer<byte[]> consumer) throws InterruptedException {
     if (next == span.end()) {
-      return;
+      return next;
     }
     Optional<byte[]> handedOver = InlineSpans.entryOf(span);
     if (handedOver.isPresent()) {
       consumer.accept(handedOver.get());
-      return;
+      return span.end();
     }
     try (LogReader reader = storage.readSpan(log, span)) {
-      while (next < span.end()) {
-        List<byte[]> entries = nextEntries(reader);
-        int wanted = (int) Math.min(entries.size(), span.end() - next);
-        entries.subList(0, wanted).forEach(entry -> consumer.accept(LogEntryCodec.editsOf(entry)));
-        next += wanted;
+      Iterator<byte[]> entries = Collections.emptyIterator();
+      for (long given = 0; next < span.end() && given < enoughBytes; next++) {
+        while (!entries.hasNext()) {
+          entries = nextEntries(reader).iterator();
+        }
+        byte[] edits = LogEntryCodec.editsOf(entries.next());
+        consumer.accept(edits);
+        given += edits.length;
       }
     }
+    return next;
   }
 
   private List<byte[]> nextEntries(LogReader reader) throws InterruptedException {

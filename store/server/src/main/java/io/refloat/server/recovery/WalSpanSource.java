@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -54,35 +53,40 @@ final class WalSpanSource {
   }
 
   /**
-   * The groups of the stretch at {@code index}, each in one buffer. It throws only if the heir
-   * cannot read it either.
+   * The groups of a piece, each in one buffer. It throws only if the heir cannot read it either.
    */
-  List<EditGroup> fetch(int index, SortedMap<Long, Long> flushedThrough, long allowanceBytes)
+  EditAnswer fetch(
+      WalPiece piece,
+      SortedMap<Long, Long> flushedThrough,
+      long allowanceBytes,
+      boolean mayStopEarly)
       throws InterruptedException {
     var wanted =
-        new EditQuery(dead.incarnation(), dead.tail().get(index), flushedThrough, allowanceBytes);
+        new EditQuery(
+            dead.incarnation(), piece.span(), flushedThrough, allowanceBytes, mayStopEarly);
     int tried = 0;
-    for (Splitter splitter : dead.splittersOf(index)) {
+    for (Splitter splitter : dead.splittersOf(piece.turn())) {
       if (splitter.incarnation() == heir.incarnation() || tried == SPLITTERS_TRIED) {
         break;
       }
       if (!watch.hasLeft(splitter)) {
         tried++;
-        Optional<List<EditGroup>> groups = ask(splitter, wanted);
-        if (groups.isPresent()) {
-          return groups.get();
+        Optional<EditAnswer> answer = ask(splitter, wanted);
+        if (answer.isPresent()) {
+          return answer.get();
         }
       }
     }
-    Optional<List<EditGroup>> groups = Optional.empty();
-    while (groups.isEmpty()) {
-      groups = heir.stretches().take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN);
+    Optional<EditAnswer> own = Optional.empty();
+    while (own.isEmpty()) {
+      own = heir.stretches().take(wanted, RecoveryContext.SPLITTER_ANSWERS_WITHIN);
     }
-    return groups.get().stream().map(EditGroup::joined).toList();
+    return new EditAnswer(
+        own.get().groups().stream().map(EditGroup::joined).toList(), own.get().stoppedAt());
   }
 
   /** Begins to fetch one epoch's edits in a stretch that has some, however many they are. */
-  CompletableFuture<ByteBuffer> fetchWhole(int index, long epoch, long flushedThrough) {
+  CompletableFuture<ByteBuffer> fetchWhole(WalPiece piece, long epoch, long flushedThrough) {
     var content = new CompletableFuture<ByteBuffer>();
     var only = new TreeMap<>(Map.of(epoch, flushedThrough));
     heir.lifetime()
@@ -91,7 +95,11 @@ final class WalSpanSource {
             () -> {
               try {
                 content.complete(
-                    fetch(index, only, Long.MAX_VALUE).getFirst().content().getFirst());
+                    fetch(piece, only, Long.MAX_VALUE, false)
+                        .groups()
+                        .getFirst()
+                        .content()
+                        .getFirst());
               } catch (RuntimeException e) {
                 content.completeExceptionally(e);
               }
@@ -106,14 +114,15 @@ final class WalSpanSource {
     var path = new StoragePath(StorageLayout.serverLog(dead.incarnation()));
     try {
       new WalSpanReader(path, longest, heir.storage(), environment)
-          .forEach(entry -> heir.counters().logBytesSplit().add(entry.length));
+          .forEach(
+              WalSplitter.PIECE_BYTES, entry -> heir.counters().logBytesSplit().add(entry.length));
       watch.ownReadTook(environment.nanos() - start);
     } catch (StorageException _) {
       watch.ownReadFailed();
     }
   }
 
-  private Optional<List<EditGroup>> ask(Splitter splitter, EditQuery wanted)
+  private Optional<EditAnswer> ask(Splitter splitter, EditQuery wanted)
       throws InterruptedException {
     try (SlowSplitterDetector.Fetch fetch = watch.begin(splitter)) {
       Optional<FetchEditsReply> reply;

@@ -15,7 +15,6 @@ import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class WalSplitter {
   private static final Logger log = LoggerFactory.getLogger(WalSplitter.class);
   static final int READ_AT_ONCE = 3;
+
+  /** Of edits, after which a piece ends. A usual segment of the file service is one piece. */
+  static final long PIECE_BYTES = 24 << 20;
 
   /** However small they are. Beyond this the oldest go, as they do for want of memory. */
   private static final int MOST_KEPT = 1_024;
@@ -81,11 +83,11 @@ public final class WalSplitter {
      * The entries as storage returns them and their grouped copies, or compressed ones expanded.
      */
     long bytesWhileRead() {
-      return LogEntryCodec.GREATEST_RATIO * key.stretch().bytes();
+      return Math.min(LogEntryCodec.GREATEST_RATIO * key.stretch().bytes(), 2 * PIECE_BYTES);
     }
   }
 
-  /** Holds about {@code memoryBytes}, or one stretch if that is more. */
+  /** Holds about {@code memoryBytes}, or one piece if that is more. */
   public WalSplitter(
       SharedStorage storage, LongSupplier memoryBytes, Lifetime lifetime, ServerCounters counters) {
     this.storage = storage;
@@ -100,8 +102,7 @@ public final class WalSplitter {
    *
    * @throws StatusRuntimeException if the stretch cannot be read whole
    */
-  public Optional<List<EditGroup>> take(EditQuery wanted, Duration wait)
-      throws InterruptedException {
+  public Optional<EditAnswer> take(EditQuery wanted, Duration wait) throws InterruptedException {
     try {
       return environment.await(slotFor(wanted).split, wait).take(wanted);
     } catch (TimeoutException _) {
@@ -115,7 +116,7 @@ public final class WalSplitter {
   public synchronized void readAhead(long owner, Span stretch) {
     var key = new Key(owner, stretch);
     if (!slots.containsKey(key) && turns.getQueueLength() < MOST_QUEUED) {
-      slots.putLast(key, begin(key));
+      slots.putLast(key, begin(key, PIECE_BYTES));
     }
   }
 
@@ -128,13 +129,16 @@ public final class WalSplitter {
           .asRuntimeException();
     }
     boolean usable = known != null && (known.ready == null || known.ready.stillHas(wanted));
-    Slot slot = usable ? requireNonNull(known) : begin(key);
+    Slot slot =
+        usable
+            ? requireNonNull(known)
+            : begin(key, wanted.mayStopEarly() ? PIECE_BYTES : Long.MAX_VALUE);
     slot.askedNanos = environment.nanos();
     slots.putLast(key, slot);
     return slot;
   }
 
-  private Slot begin(Key key) {
+  private Slot begin(Key key, long enoughBytes) {
     var slot = new Slot(key);
     lifetime.start(
         "queue-to-split",
@@ -143,7 +147,7 @@ public final class WalSplitter {
           while (!makeRoomFor(slot)) {
             environment.sleep(LOOK_FOR_ROOM_EVERY);
           }
-          lifetime.startDedicated("split-stretch", () -> split(slot));
+          lifetime.startDedicated("split-stretch", () -> split(slot, enoughBytes));
         });
     return slot;
   }
@@ -165,18 +169,20 @@ public final class WalSplitter {
     return next.hasRoom;
   }
 
-  private void split(Slot slot) throws InterruptedException {
+  private void split(Slot slot, long enoughBytes) throws InterruptedException {
     var path = new StoragePath(StorageLayout.serverLog(slot.key.dead()));
     var entries = new SplitWalSpan.Builder();
     long start = environment.nanos();
     try {
-      new WalSpanReader(path, slot.key.stretch(), storage, environment)
-          .forEach(
-              entry -> {
-                counters.logBytesSplit().add(entry.length);
-                entries.add(entry);
-              });
-      SplitWalSpan split = entries.build();
+      long end =
+          new WalSpanReader(path, slot.key.stretch(), storage, environment)
+              .forEach(
+                  enoughBytes,
+                  entry -> {
+                    counters.logBytesSplit().add(entry.length);
+                    entries.add(entry);
+                  });
+      SplitWalSpan split = entries.build(end < slot.key.stretch().end() ? end : EditAnswer.WHOLE);
       keep(slot, split, environment.nanos() - start);
       slot.split.complete(split);
     } catch (RuntimeException e) {

@@ -24,9 +24,9 @@ final class WalTail {
   private final RecoveryContext heir;
   private final long readAheadBytes;
 
-  // Guarded by this. Stretches are known by their index.
-  private final SortedMap<Integer, Held> held = new TreeMap<>();
-  private final SortedMap<Integer, Long> leftOutBytes = new TreeMap<>();
+  // Guarded by this.
+  private final SortedMap<WalPiece, Held> held = new TreeMap<>();
+  private final SortedMap<WalPiece, Long> leftOutBytes = new TreeMap<>();
   private int readersGone;
   private long heldBytes;
   private long missingBytes;
@@ -59,14 +59,14 @@ final class WalTail {
   }
 
   /** Returns the memory that the group takes. Only while it is being gathered. */
-  synchronized long add(int stretch, EditGroup group) {
+  synchronized long add(WalPiece piece, EditGroup group) {
     bytes += group.bytes();
     edits += group.edits();
     if (group.isLeftOut()) {
-      leaveOut(stretch, group.bytes());
+      leaveOut(piece, group.bytes());
       return 0;
     }
-    held.put(stretch, new Held(group.content().getFirst()));
+    held.put(piece, new Held(group.content().getFirst()));
     heldBytes += group.bytes();
     return group.bytes();
   }
@@ -76,27 +76,27 @@ final class WalTail {
     return missingBytes;
   }
 
-  synchronized boolean lacks(int stretch) {
-    return leftOutBytes.containsKey(stretch);
+  synchronized boolean lacks(WalPiece piece) {
+    return leftOutBytes.containsKey(piece);
   }
 
   /** Adds a group that was left out. Its memory has been {@linkplain #alsoHold taken over}. */
-  synchronized void fill(int stretch, EditGroup group) {
-    missingBytes -= requireNonNull(leftOutBytes.remove(stretch));
-    held.put(stretch, new Held(group.content().getFirst()));
+  synchronized void fill(WalPiece piece, EditGroup group) {
+    missingBytes -= requireNonNull(leftOutBytes.remove(piece));
+    held.put(piece, new Held(group.content().getFirst()));
   }
 
   /** Leaves every group out, and passes their memory to the caller. Only before it is ready. */
   synchronized long dropEdits() {
     long missedBefore = missingBytes;
-    held.forEach((stretch, group) -> leaveOut(stretch, group.content.remaining()));
+    held.forEach((piece, group) -> leaveOut(piece, group.content.remaining()));
     held.clear();
     heldBytes -= missingBytes - missedBefore;
     return missingBytes - missedBefore;
   }
 
-  private void leaveOut(int stretch, long groupBytes) {
-    leftOutBytes.put(stretch, groupBytes);
+  private void leaveOut(WalPiece piece, long groupBytes) {
+    leftOutBytes.put(piece, groupBytes);
     missingBytes += groupBytes;
   }
 
@@ -135,17 +135,17 @@ final class WalTail {
   }
 
   /** From now on the replay pays for these edits, and may spill them, so they are not kept here. */
-  synchronized ByteBuffer take(int stretch) {
-    Held group = requireNonNull(held.get(stretch));
+  synchronized ByteBuffer take(WalPiece piece) {
+    Held group = requireNonNull(held.get(piece));
     if (++group.reads == readers) {
-      held.remove(stretch);
+      held.remove(piece);
       release(group.content.remaining());
     }
     return group.content.slice();
   }
 
-  CompletableFuture<ByteBuffer> fetch(int stretch) {
-    return source.fetchWhole(stretch, epoch, flushedThrough);
+  CompletableFuture<ByteBuffer> fetch(WalPiece piece) {
+    return source.fetchWhole(piece, epoch, flushedThrough);
   }
 
   private void release(long freed) {

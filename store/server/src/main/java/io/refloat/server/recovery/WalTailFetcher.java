@@ -18,9 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +59,7 @@ final class WalTailFetcher {
   private final Optional<CheckpointReader> manifest;
   private final SortedMap<Long, Long> flushedThrough = new TreeMap<>();
   private final SortedMap<Long, WalTail> tails = new TreeMap<>();
+  private final Set<WalPiece> pieces = new ConcurrentSkipListSet<>();
   private final long allowance;
   private final int lanes;
 
@@ -163,18 +166,39 @@ final class WalTailFetcher {
   private void gatherWhatFits() throws InterruptedException {
     var gathered = new AtomicLong();
     try {
-      forEachStretch(
+      inLanes(
+          log.tail().size(),
           stretch -> {
             long bytes = log.tail().get(stretch).bytes();
             long share = (long) ((double) allowance * bytes / Math.max(log.tailBytes(), 1));
-            for (EditGroup group : source.fetch(stretch, flushedThrough, share)) {
-              gathered.addAndGet(tailOf(group.epoch()).add(stretch, group));
-            }
+            gatherPieces(new WalPiece(stretch, log.tail().get(stretch)), share, gathered);
             heir.counters().recoveryBytes().add(bytes);
           });
     } finally {
       heir.memory().release(allowance - gathered.get());
       heir.counters().tailsReadMicros().set(heir.lifetime().environment().wallMicros());
+    }
+  }
+
+  /** Only reading shows where a long stretch's pieces end. Later passes ask for exactly those. */
+  private void gatherPieces(WalPiece stretch, long share, AtomicLong gathered)
+      throws InterruptedException {
+    WalPiece rest = stretch;
+    for (long left = share; ; ) {
+      requireWanted();
+      EditAnswer answer = source.fetch(rest, flushedThrough, left, true);
+      boolean isLast = answer.stoppedAt() == EditAnswer.WHOLE;
+      WalPiece piece = isLast ? rest : rest.before(answer.stoppedAt());
+      pieces.add(piece);
+      for (EditGroup group : answer.groups()) {
+        long held = tailOf(group.epoch()).add(piece, group);
+        gathered.addAndGet(held);
+        left -= held;
+      }
+      if (isLast) {
+        return;
+      }
+      rest = rest.from(answer.stoppedAt());
     }
   }
 
@@ -204,16 +228,20 @@ final class WalTailFetcher {
   }
 
   private void complete(List<WalTail> pass) throws InterruptedException {
-    forEachStretch(
-        stretch -> {
+    List<WalPiece> inOrder = List.copyOf(pieces);
+    inLanes(
+        inOrder.size(),
+        index -> {
+          WalPiece piece = inOrder.get(index);
           var wanted = new TreeMap<Long, Long>();
           pass.stream()
-              .filter(tail -> tail.lacks(stretch))
+              .filter(tail -> tail.lacks(piece))
               .forEach(tail -> wanted.put(tail.epoch, tail.flushedThrough));
           if (!wanted.isEmpty()) {
             source
-                .fetch(stretch, wanted, Long.MAX_VALUE)
-                .forEach(group -> tailOf(group.epoch()).fill(stretch, group));
+                .fetch(piece, wanted, Long.MAX_VALUE, false)
+                .groups()
+                .forEach(group -> tailOf(group.epoch()).fill(piece, group));
           }
         });
     pass.forEach(tail -> tail.ready.complete(null));
@@ -224,7 +252,7 @@ final class WalTailFetcher {
   }
 
   /** Several at a time, in order. Returns or throws only when none is under way. */
-  private void forEachStretch(StretchWork work) throws InterruptedException {
+  private void inLanes(int count, StretchWork work) throws InterruptedException {
     var next = new AtomicInteger();
     var failure = new AtomicReference<@Nullable RuntimeException>();
     var ended = new CountDownLatch(lanes);
@@ -232,11 +260,9 @@ final class WalTailFetcher {
         () -> {
           try {
             for (int i = next.getAndIncrement();
-                i < log.tail().size() && failure.get() == null;
+                i < count && failure.get() == null;
                 i = next.getAndIncrement()) {
-              if (cancelled.getAsBoolean()) {
-                throw new CancellationException("no shard waits for these edits any more");
-              }
+              requireWanted();
               work.run(i);
             }
           } catch (RuntimeException e) {
@@ -252,6 +278,12 @@ final class WalTailFetcher {
     RuntimeException failed = failure.get();
     if (failed != null) {
       throw failed;
+    }
+  }
+
+  private void requireWanted() {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException("no shard waits for these edits any more");
     }
   }
 

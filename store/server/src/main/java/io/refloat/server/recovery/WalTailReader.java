@@ -29,47 +29,47 @@ final class WalTailReader implements Iterator<ByteBuffer> {
   private final WalTail tail;
   private final long readAheadBytes;
   private final ServerCounters counters;
-  private final NavigableSet<Integer> stretches = new TreeSet<>();
-  private final List<Integer> allStretches;
-  private final NavigableMap<Integer, Long> toFetch;
-  private final Map<Integer, Coming> coming = new HashMap<>();
+  private final NavigableSet<WalPiece> pieces = new TreeSet<>();
+  private final List<WalPiece> allPieces;
+  private final NavigableMap<WalPiece, Long> toFetch;
+  private final Map<WalPiece, Coming> coming = new HashMap<>();
   private long comingBytes;
 
-  /** {@code leftOutBytes} has the size of each group that is not in memory, by its stretch. */
+  /** {@code leftOutBytes} has the size of each group that is not in memory, by its piece. */
   WalTailReader(
       WalTail tail,
-      Set<Integer> inMemory,
-      SortedMap<Integer, Long> leftOutBytes,
+      Set<WalPiece> inMemory,
+      SortedMap<WalPiece, Long> leftOutBytes,
       long readAheadBytes,
       ServerCounters counters) {
     this.tail = tail;
     this.toFetch = new TreeMap<>(leftOutBytes);
     this.readAheadBytes = readAheadBytes;
     this.counters = counters;
-    stretches.addAll(inMemory);
-    stretches.addAll(leftOutBytes.keySet());
-    allStretches = List.copyOf(stretches);
+    pieces.addAll(inMemory);
+    pieces.addAll(leftOutBytes.keySet());
+    allPieces = List.copyOf(pieces);
   }
 
   @Override
   public boolean hasNext() {
-    return !stretches.isEmpty();
+    return !pieces.isEmpty();
   }
 
   @Override
   public ByteBuffer next() {
-    int stretch = stretches.removeFirst();
-    if (toFetch.containsKey(stretch)) {
+    WalPiece piece = pieces.removeFirst();
+    if (toFetch.containsKey(piece)) {
       fetchNext();
     }
-    Coming fetched = coming.remove(stretch);
+    Coming fetched = coming.remove(piece);
     comingBytes -= fetched == null ? 0 : fetched.bytes();
     while (!toFetch.isEmpty()
         && coming.size() < MOST_AHEAD
         && comingBytes + toFetch.firstEntry().getValue() <= readAheadBytes) {
       fetchNext();
     }
-    ByteBuffer edits = fetched == null ? tail.take(stretch) : await(fetched.content()).slice();
+    ByteBuffer edits = fetched == null ? tail.take(piece) : await(fetched.content()).slice();
     counters.recoveryBytes().add(edits.remaining());
     return edits;
   }
@@ -77,7 +77,7 @@ final class WalTailReader implements Iterator<ByteBuffer> {
   /** What {@link #next} gave at that place, fetched anew. For any thread. */
   ByteBuffer again(int place) {
     try {
-      return await(tail.fetch(allStretches.get(place)));
+      return await(tail.fetch(allPieces.get(place)));
     } catch (IllegalStateException e) {
       throw new StorageException(
           StorageException.Reason.UNAVAILABLE,
@@ -87,7 +87,7 @@ final class WalTailReader implements Iterator<ByteBuffer> {
   }
 
   private void fetchNext() {
-    Map.Entry<Integer, Long> next = toFetch.pollFirstEntry();
+    Map.Entry<WalPiece, Long> next = toFetch.pollFirstEntry();
     coming.put(next.getKey(), new Coming(next.getValue(), tail.fetch(next.getKey())));
     comingBytes += next.getValue();
   }

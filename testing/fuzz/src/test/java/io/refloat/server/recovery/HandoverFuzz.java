@@ -34,8 +34,10 @@ public final class HandoverFuzz implements FuzzTarget {
     } catch (CorruptDataException _) {
       return;
     }
-    var afterTheFirst = new EditQuery(1, span, new TreeMap<>(Map.of(EPOCH, 1L)), Long.MAX_VALUE);
-    for (EditGroup group : split.build().take(afterTheFirst).orElseThrow()) {
+    var afterTheFirst =
+        new EditQuery(1, span, new TreeMap<>(Map.of(EPOCH, 1L)), Long.MAX_VALUE, false);
+    for (EditGroup group :
+        split.build(EditAnswer.WHOLE).take(afterTheFirst).map(EditAnswer::groups).orElseThrow()) {
       assertThat(group.content().stream().mapToLong(HandoverFuzz::count).sum())
           .isEqualTo(group.edits());
     }

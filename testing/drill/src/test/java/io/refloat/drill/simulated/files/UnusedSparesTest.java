@@ -5,11 +5,15 @@ import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +99,68 @@ class UnusedSparesTest {
           it.node("file-node-1").process().resume();
           it.driver.sleep(SECOND);
           assertThat(append).isCompletedWithValue(5L);
+        });
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsStillVouchesThatItsSpareIsEmpty() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-3").disk().set(SimulatedDisk.Condition.STALLED);
+          it.node("file-node-2").kill();
+          var _ = writer.append(new byte[1]);
+          it.driver.sleep(SECOND);
+          it.service.clients.getLast().kill();
+          it.node("file-node-1").kill();
+          it.service.awaitDeadDisk(it.node("file-node-3"));
+          it.node("file-node-1").start();
+          it.node("file-node-2").start();
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isBetween(5, 6);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "ST4", failsWith = "too few copies")
+  void aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown() {
+    RepairScenario.runAtNewest(
+        scratch,
+        4,
+        8,
+        it -> {
+          it.startLog(LOG, 5);
+          List<Segment> open = it.segmentsOf(LOG);
+          Predicate<FileNodeHost> hasNoEntry =
+              node ->
+                  open.stream()
+                      .allMatch(
+                          segment ->
+                              node.pathOf(SegmentId.of(segment.getId())).toFile().length() == 0);
+          List<FileNodeHost> absent =
+              open.stream()
+                  .map(
+                      spare ->
+                          spare.getCopiesList().stream()
+                              .map(copy -> it.node(copy.getNode()))
+                              .filter(hasNoEntry)
+                              .limit(2)
+                              .toList())
+                  .filter(pair -> pair.size() == 2)
+                  .findFirst()
+                  .orElseThrow();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          it.service.fileNodes.stream()
+              .filter(node -> !absent.contains(node))
+              .forEach(FileNodeHost::start);
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
         });
   }
 
