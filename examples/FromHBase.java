@@ -7,6 +7,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
+import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.shaded.com.google.protobuf.ByteString;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.CellUtil;
@@ -29,6 +32,8 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 
 /** Copies a table from HBase, or compares the two, region by region. See docs/using/from-hbase.md. */
 public record FromHBase(Connection hbase, TableName source, RefloatClient refloat, String target) {
+  private static final int BYTES_IN_FLIGHT = 1 << 20;
+
   public static void main(String[] args) throws IOException {
     if (args.length != 4 || !List.of("copy", "compare").contains(args[0])) {
       System.err.println("usage: FromHBase copy|compare HBASE_TABLE REFLOAT_ADDRESS TABLE");
@@ -71,6 +76,10 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
   }
 
   private void copy(List<Family> families, List<ByteString> splits) {
+    if (refloat.admin().tables().stream().anyMatch(it -> it.name().equals(target))) {
+      ranges(splits).parallelStream().forEach(this::fillIn);
+      return;
+    }
     refloat.admin().run(OperationRequest.createTable(target, families, splits, Granularity.MILLIS));
     try (BulkLoad load = refloat.beginBulkLoad(target)) {
       load.commit(
@@ -84,6 +93,35 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
       readHBase(range, part::put);
       return part.writeFiles();
     }
+  }
+
+  /**
+   * For a table that others may be writing. A bulk load would replace a version that they have
+   * written since HBase was read, so each is put only if the table has none at its timestamp.
+   */
+  private void fillIn(Scan range) {
+    var table = refloat.table(target).pinned();
+    var sent = new ArrayList<CompletableFuture<?>>();
+    var bytes = new AtomicLong();
+    readHBase(
+        range,
+        (row, cell) -> {
+          long micros = cell.timestampMicros();
+          Cells version =
+              Cells.NEWEST.column(cell.family(), cell.qualifier()).between(micros, micros + 1);
+          sent.add(
+              table.writeAsync(
+                  RowChange.of(row)
+                      .put(cell.family(), cell.qualifier(), micros, cell.value())
+                      .onlyIfUnchanged(version, List.of())));
+          int size = 256 + row.size() + 2 * cell.qualifier().size() + cell.value().size();
+          if (bytes.addAndGet(size) > BYTES_IN_FLIGHT) {
+            sent.forEach(CompletableFuture::join);
+            sent.clear();
+            bytes.set(0);
+          }
+        });
+    sent.forEach(CompletableFuture::join);
   }
 
   private boolean compare(List<Family> families, List<ByteString> splits) {

@@ -6,6 +6,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 
 | check | what it was | what it is now | who was right |
 |---|---|---|---|
+| `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | Not yet reviewed |
 | **Before `0c425d1a`** | | | |
 | `FloodTest`'s heap | 256 MB, and then 512 MB after failures | 256 MB | The old check. The larger heap hid S1 |
 | The wide simulation's smallest heap | 32 MB, then 48 and 56 | 32 MB | The old check |

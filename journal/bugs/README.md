@@ -291,3 +291,13 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |
 | RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |
 | ST9 (N28) | [A node with a hung disk would not say that its copy was empty](dead-disk-withheld-an-empty-copy.md) | fixed |
+| GW1 | [A drop through a gateway was begun after its caller's deadline](gateway-drop-ran-after-its-deadline.md) | fixed |
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause |
+| GW11 (N14) | [A put at a whole millisecond destroyed a newer version](put-moved-to-a-later-timestamp.md) | fixed |
+| GW4 | [The live copy from HBase put old values over newer ones](live-copy-undid-writes.md) | fixed |
+| GW5, GW9 (AS4) | [A restored backup had lost its older cells, and backups were listed oldest first](gateway-backups-differed-from-bigtables.md) | fixed |
+| GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
+| GW2 | [Keys of progress broke Node's scans](progress-key-was-no-text.md) | fixed |
+| GW3 | [A paused caller kept a row from all others](paused-caller-held-a-row.md) | fixed |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed |
+| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | open |

@@ -27,6 +27,7 @@ Nothing recorded who had made them. Programs on them may rely on two things that
 | **`MICROS`, and keep the put in place** | Nothing. They differ from Bigtable's `MICROS` in that one rule |
 
 So we set out to delete `putInPlace`, and kept it. `MILLIS` tables do not pay for it.
+"Nothing" was wrong: [it destroyed versions of callers that see microseconds](../bugs/put-moved-to-a-later-timestamp.md), whose puts are now exact.
 
 ## Rejected
 

@@ -4,7 +4,6 @@ None of these has passed CI. Apply one with `git apply --3way`, finish it, and d
 
 | patch | for | state |
 |---|---|---|
-| [gateway](gateway.patch) | GW1 to GW6, GW8 to GW11, CL20, N4 | Most of the gateway's tests pass. Not linted, and no reproduction was run. GW4's example was never compiled, GW6, GW10 and CL20 are cured only in part, and N23's listed test does not exist |
 | [limits](limits.patch) | PC3, and the timestamps of loads | Written, and not known to be finished |
 | [ranges](ranges.patch) | SN1, SN2, SN9 | The wait for a compaction passes its test. The paged open does not compile |
 | [known](known.patch) | Expected failures for about 35 open bugs | Not known to have run |

@@ -7,7 +7,9 @@ import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Carries a client's requests for rows to whoever answers them: the shards' servers or, in a drill,
@@ -16,9 +18,15 @@ import java.util.concurrent.CompletableFuture;
 public interface RowTransport {
   List<CompletableFuture<Outcome>> write(String table, List<Change> changes);
 
-  /** The same, but once {@code abandoned} is complete, a transport that retries sends no more. */
+  /**
+   * The same, but once {@code abandoned} is complete, a transport that retries sends no more. No
+   * copy that it sends while {@code isWanted} says no is applied.
+   */
   default List<CompletableFuture<Outcome>> write(
-      String table, List<Change> changes, CompletableFuture<?> abandoned) {
+      String table,
+      List<Change> changes,
+      CompletableFuture<?> abandoned,
+      BooleanSupplier isWanted) {
     return write(table, changes);
   }
 
@@ -41,6 +49,19 @@ public interface RowTransport {
    * ids returns itself.
    */
   default RowTransport pinned(long tableId) {
+    return this;
+  }
+
+  /** The table and the families that a piece of work keeps to. */
+  record Pin(long tableId, long familySet) {}
+
+  /** Empty unless this is {@link #pinned} and has had an answer. */
+  default Optional<Pin> settledPin() {
+    return Optional.empty();
+  }
+
+  /** For the rest of a piece of work that another transport began. */
+  default RowTransport resuming(Pin begun) {
     return this;
   }
 

@@ -42,6 +42,7 @@ import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.bulkload.RenewLoadReply;
 import io.refloat.protocol.bulkload.RenewLoadRequest;
 import io.refloat.protocol.bulkload.StagingGrpc;
+import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -110,11 +111,14 @@ public final class Admin {
   /**
    * The same, for one who acts for a caller that may leave and try again elsewhere. Once {@code
    * left} has completed normally, the submission fails with {@code ABORTED} and is not sent again.
-   * An operation that has been accepted goes on.
+   * An operation that has been accepted is cancelled, unless it is too late for that.
    */
   public Operation run(OperationRequest request, CompletableFuture<?> left) {
-    Operation ended =
-        await(RefloatException.await(() -> submitAsync(request, left, Runnable::run), true));
+    long id = RefloatException.await(() -> submitAsync(request, left, Runnable::run), true);
+    CompletableFuture<?> cancellation =
+        left.thenRun(() -> environment.start("cancel", () -> tryToCancel(id)));
+    Operation ended = await(id);
+    cancellation.cancel(false);
     if (ended.getState() == Operation.State.ROLLED_BACK) {
       throw new RefloatException(
           Code.ROLLED_BACK,
@@ -254,8 +258,19 @@ public final class Admin {
   }
 
   public TableInfo table(String name) {
-    return tables().stream()
-        .filter(table -> table.name().equals(name))
+    return infoOf(summaryOf(name));
+  }
+
+  /** For {@link OperationRequest#keepingTo}. */
+  public TableSchema schema(String table) {
+    return summaryOf(table).getSchema();
+  }
+
+  private TableSummary summaryOf(String name) {
+    return ask(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance())
+        .getTablesList()
+        .stream()
+        .filter(table -> table.getSchema().getName().equals(name))
         .findAny()
         .orElseThrow(
             () ->

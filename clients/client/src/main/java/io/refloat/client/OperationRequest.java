@@ -27,6 +27,7 @@ import io.refloat.protocol.admin.UndrainServer;
 import io.refloat.protocol.admin.UndropTable;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
+import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -101,6 +102,21 @@ public final class OperationRequest {
     }
     return new OperationRequest(
         message.toBuilder().setAlterTable(message.getAlterTable().toBuilder().setKeepsCells(true)));
+  }
+
+  /**
+   * The same alteration, but refused or rolled back if its table, or a family that it names, was
+   * made after {@code seen}. It needs cluster version 9.
+   */
+  public OperationRequest keepingTo(TableSchema seen) {
+    if (!message.hasAlterTable()) {
+      throw RefloatException.invalid("only an alteration can be told to keep to a schema");
+    }
+    SubmitRequest.Builder next = message.toBuilder();
+    next.getAlterTableBuilder()
+        .setSeenTableId(seen.getId())
+        .setSeenLastFamilyId(seen.getLastFamilyId());
+    return new OperationRequest(next);
   }
 
   /**

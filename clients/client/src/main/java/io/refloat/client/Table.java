@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,7 +38,10 @@ public final class Table {
   private final Consumer<Row> pieceListener;
   private final @Nullable Caller caller;
 
-  private record Caller(CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {}
+  private record Caller(
+      CompletableFuture<?> left,
+      Supplier<Optional<Duration>> timeLeft,
+      BooleanSupplier isWaiting) {}
 
   Table(String name, RowTransport router, Executor callbacks) {
     this(name, router, callbacks, piece -> {}, null);
@@ -78,6 +82,18 @@ public final class Table {
     return new Table(name, router.pinned(tableId), callbacks, pieceListener, caller);
   }
 
+  /** What a {@link #pinned} handle keeps to, once it has had an answer. */
+  public Optional<RowTransport.Pin> pin() {
+    return router.settledPin();
+  }
+
+  /**
+   * Like {@link #pinned}, for work that began on a handle with this {@link #pin}, in any client.
+   */
+  public Table resuming(RowTransport.Pin pin) {
+    return new Table(name, router.resuming(pin), callbacks, pieceListener, caller);
+  }
+
   /**
    * The same table, for a caller that must bound its memory. A large row is put together from many
    * replies, and {@code listener} is shown each piece before it is kept. It must not block, and
@@ -102,7 +118,16 @@ public final class Table {
    */
   public Table abandoningWritesWhen(
       CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {
-    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft));
+    return abandoningWritesWhen(left, timeLeft, () -> true);
+  }
+
+  /**
+   * The same for a caller that may have left unnoticed. No copy that is sent while {@code
+   * isWaiting} says no is applied. That must not block.
+   */
+  public Table abandoningWritesWhen(
+      CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, BooleanSupplier isWaiting) {
+    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft, isWaiting));
   }
 
   /**
@@ -182,7 +207,8 @@ public final class Table {
   private Table alsoAbandoningWritesWhen(CompletableFuture<?> left) {
     return caller == null
         ? abandoningWritesWhen(left)
-        : abandoningWritesWhen(CompletableFuture.anyOf(caller.left, left), caller.timeLeft);
+        : abandoningWritesWhen(
+            CompletableFuture.anyOf(caller.left, left), caller.timeLeft, caller.isWaiting);
   }
 
   /** Returns the counter's new value. */
@@ -292,7 +318,7 @@ public final class Table {
       return router.write(name, changes);
     }
     List<Change> timed = caller.timeLeft.get().map(time -> within(time, changes)).orElse(changes);
-    return router.write(name, timed, caller.left);
+    return router.write(name, timed, caller.left, caller.isWaiting);
   }
 
   private static List<Change> within(Duration time, List<Change> changes) {

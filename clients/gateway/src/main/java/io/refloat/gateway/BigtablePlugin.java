@@ -42,7 +42,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     var names = new ResourceNames(settings.instance());
     var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
     addData(calls, client, names, network.version(), environment);
-    var tables = new TableAdminHandlers(client.admin(), names);
+    var tables = new TableAdminHandlers(client.admin(), names, network.version());
     addAdmin(calls, tables);
     addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
 

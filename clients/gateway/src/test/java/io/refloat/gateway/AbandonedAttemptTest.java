@@ -15,8 +15,12 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.protocol.CallerPings;
 import io.refloat.simulation.Simulation;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A caller gives a delete up, sends it again, and then writes. The first must not undo that. */
@@ -95,6 +99,108 @@ class AbandonedAttemptTest {
           simulation.driver().sleep(ofSeconds(80));
 
           assertThat(store.applied).containsExactly("operation", "newer");
+        });
+  }
+
+  /** The caller's connection has broken, and the gateway has yet to hear of that. */
+  @Test
+  void aWriteIsNotAppliedLongAfterItsCallerLastAnsweredAPing() {
+    run(
+        (simulation, store, gateway) -> {
+          var answer = new AtomicReference<>(CompletableFuture.completedFuture(true));
+          simulation.links().cut("first", "store");
+          begin(
+                  gateway,
+                  DELETE,
+                  HeldStream.connect(gateway, "client", () -> Objects.requireNonNull(answer.get())),
+                  new Metadata())
+              .arrive();
+          simulation.driver().sleep(ofSeconds(1));
+          answer.set(new CompletableFuture<>());
+          simulation.driver().sleep(ofSeconds(1));
+
+          retryElsewhereAndWrite(store);
+          simulation.links().heal();
+          simulation.driver().sleep(ofSeconds(20));
+
+          assertThat(store.applied).containsExactly("delete", "newer");
+        });
+  }
+
+  @Test
+  void aCallerThatIsSlowToAnswerEveryPingIsStillServed() {
+    run(
+        (simulation, store, gateway) -> {
+          CallerPings slow =
+              () -> {
+                var answer = new CompletableFuture<Boolean>();
+                simulation.driver().after(ofSeconds(2), () -> answer.complete(true));
+                return answer;
+              };
+          begin(gateway, DELETE, HeldStream.connect(gateway, "client", slow), new Metadata())
+              .arrive();
+          simulation.driver().sleep(ofSeconds(5));
+
+          assertThat(store.applied).containsExactly("delete");
+        });
+  }
+
+  @Test
+  void aSilentCallerDoesNotKeepARowFromOthers() {
+    run(
+        (simulation, store, gateway) -> {
+          var ranged = Mutation.newBuilder();
+          ranged
+              .getDeleteFromColumnBuilder()
+              .setFamilyName("f")
+              .getTimeRangeBuilder()
+              .setEndTimestampMicros(5);
+          begin(
+                  gateway,
+                  ranged.build(),
+                  HeldStream.connect(gateway, "paused", CompletableFuture::new),
+                  new Metadata())
+              .arrive();
+          simulation.driver().sleep(ofSeconds(1));
+
+          HeldStream<?> other = begin(gateway, ranged.build()).arrive();
+          simulation.driver().sleep(ofSeconds(1));
+
+          assertThat(other.status).isCompletedWithValueMatching(Status::isOk);
+        });
+  }
+
+  @Test
+  void anOperationHasItsCallersDeadline() {
+    run(
+        (simulation, store, gateway) -> {
+          var headers = new Metadata();
+          headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "3S");
+          var drop = DeleteTableRequest.newBuilder().setName(GatewayCluster.resource("t")).build();
+
+          HeldStream.begin(
+                  gateway, BigtableTableAdminGrpc.getDeleteTableMethod(), drop, "client", headers)
+              .arrive()
+              .status
+              .get();
+
+          assertThat(store.deadlinesMillis.getFirst()).isBetween(2_000L, 3_000L);
+        });
+  }
+
+  @Test
+  void anOperationThatWaitsIsCancelledWhenItsCallerLeaves() {
+    run(
+        (simulation, store, gateway) -> {
+          store.holdsOperations = true;
+          HeldStream<?> abandoned = dropTable(gateway);
+          simulation.driver().sleep(ofSeconds(1));
+          assertThat(store.cancelled).isNotDone();
+
+          abandoned.hangUp();
+          simulation.driver().sleep(ofSeconds(1));
+
+          assertThat(store.cancelled).isDone();
         });
   }
 

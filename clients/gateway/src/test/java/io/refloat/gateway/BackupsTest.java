@@ -2,12 +2,19 @@ package io.refloat.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.ListBackupsRequest;
 import com.google.cloud.bigtable.admin.v2.models.Backup;
 import com.google.cloud.bigtable.admin.v2.models.CreateBackupRequest;
+import com.google.cloud.bigtable.admin.v2.models.GCRules;
+import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.admin.v2.models.RestoreTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.UpdateBackupRequest;
 import com.google.cloud.bigtable.data.v2.models.Query;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.threeten.bp.Instant;
 
@@ -63,6 +70,45 @@ class BackupsTest extends BigtableTestCase {
                 .updateBackup(UpdateBackupRequest.of("c", name).setExpireTime(later))
                 .getExpireTime())
         .isEqualTo(later);
+  }
+
+  @Test
+  void aRestoredTableHasEveryCellOfTheBackupAndNoRuleForGarbage() throws Exception {
+    var rules = GCRules.GCRULES;
+    var rule = rules.union().rule(rules.maxVersions(1)).rule(rules.maxAge(1, TimeUnit.HOURS));
+    cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).addFamily("h", rule));
+    write("a", set("h", "q", Instant.now().toEpochMilli() * 1_000, "v"));
+    cluster.admin.createBackup(request(NEXT_WEEK));
+    cluster.admin.deleteTable(name);
+
+    var restored = cluster.admin.restoreTable(RestoreTableRequest.of("c", name).setTableId(name));
+
+    assertThat(restored.getTable().getColumnFamilies())
+        .hasSize(3)
+        .allMatch(it -> it.getGCRule().toProto().getSerializedSize() == 0);
+    assertThat(read("a")).hasSize(1);
+  }
+
+  @Test
+  void theNewestIsListedFirstOnPagesOfAnySize() {
+    for (String day : List.of("-day2", "-day1", "-day3")) {
+      cluster.admin.createBackup(
+          CreateBackupRequest.of("c", name + day).setSourceTableId(name).setExpireTime(NEXT_WEEK));
+    }
+    var stub = BigtableTableAdminGrpc.newBlockingStub(cluster.channel());
+    String parent = GatewayCluster.resource(name).replace("tables/" + name, "clusters/c");
+    var request = ListBackupsRequest.newBuilder().setParent(parent).setPageSize(1);
+    var listed = new ArrayList<String>();
+    do {
+      var page = stub.listBackups(request.build());
+      page.getBackupsList()
+          .forEach(it -> listed.add(it.getName().replace(parent + "/backups/" + name, "")));
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+
+    assertThat(listed)
+        .filteredOn(it -> it.startsWith("-day"))
+        .containsExactly("-day3", "-day1", "-day2");
   }
 
   private CreateBackupRequest request(Instant expiry) {

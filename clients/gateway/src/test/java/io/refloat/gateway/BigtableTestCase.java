@@ -3,6 +3,8 @@ package io.refloat.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
 import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
@@ -11,17 +13,22 @@ import com.google.cloud.bigtable.data.v2.models.Row;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
 import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.Status;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.protocol.table.Granularity;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each test a new table with the families g and f, made in that order, and two shards. */
 abstract class BigtableTestCase {
+  static final String HBASE = "bigtable-hbase/2.15.6";
+
   private static final AtomicInteger TABLES = new AtomicInteger();
 
   final GatewayCluster cluster = GatewayCluster.shared();
@@ -53,6 +60,38 @@ abstract class BigtableTestCase {
 
   void write(String row, Mutation mutation) {
     data.mutateRow(RowMutation.create(table, row, mutation));
+  }
+
+  /** Makes calls as the library that has this user agent. */
+  void as(String agent, Consumer<BigtableGrpc.BigtableBlockingStub> calls) {
+    var channel =
+        Grpc.newChannelBuilder(cluster.address().toString(), InsecureChannelCredentials.create())
+            .userAgent(agent)
+            .build();
+    try {
+      calls.accept(BigtableGrpc.newBlockingStub(channel));
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  void putAsHBase(String row, long micros, String value) {
+    var request =
+        MutateRowRequest.newBuilder()
+            .setTableName(GatewayCluster.resource(name))
+            .setRowKey(bytes(row));
+    request
+        .addMutationsBuilder()
+        .getSetCellBuilder()
+        .setFamilyName("f")
+        .setColumnQualifier(bytes("q"))
+        .setTimestampMicros(micros)
+        .setValue(bytes(value));
+    as(
+        HBASE,
+        stub -> {
+          var _ = stub.mutateRow(request.build());
+        });
   }
 
   static Mutation set(String family, String qualifier, long micros, String value) {

@@ -72,7 +72,7 @@ abstract class GranularityTestCase extends BigtableTestCase {
       long micros = data.readRow(table, row).getCells().getFirst().getTimestamp();
 
       for (String value : List.of("new", "newer")) {
-        write(row, set("f", "q", micros / 1_000 * 1_000, value));
+        putAsHBase(row, micros / 1_000 * 1_000, value);
 
         assertThat(read(row)).containsExactly("f:q@" + micros + "=" + value);
       }

@@ -42,4 +42,16 @@ class MicrosecondTableTest extends GranularityTestCase {
     assertThat(IntStream.range(0, 20).mapToObj(_ -> data.readModifyWriteRow(increment)))
         .anyMatch(row -> row.getCells().getFirst().getTimestamp() % 1_000 != 0);
   }
+
+  @Test
+  void aPutAtAWholeMillisecondLeavesTheVersionThatAServerStampedLaterInIt() {
+    cluster
+        .direct
+        .table(name)
+        .write(RowChange.of("r").putPicked("f", bytes("q"), 1_871, bytes("newer")));
+
+    write("r", set("f", "q", 1_000, "older"));
+
+    assertThat(read("r")).containsExactly("f:q@1871=newer", "f:q@1000=older");
+  }
 }

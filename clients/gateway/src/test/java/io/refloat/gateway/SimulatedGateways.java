@@ -20,12 +20,14 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
@@ -63,6 +65,14 @@ final class SimulatedGateways {
   /** For each change that has arrived, how long the store was told that it might take. */
   final List<Integer> timeoutsMillis = new ArrayList<>();
 
+  /** That of each operation. */
+  final List<Long> deadlinesMillis = new ArrayList<>();
+
+  /** Whether operations wait until one is {@link #cancelled}. */
+  boolean holdsOperations;
+
+  final CompletableFuture<Operation> cancelled = new CompletableFuture<>();
+
   /** How the store answers a scan. */
   Function<ScanRequest, ScanReply> scans = _ -> ScanReply.getDefaultInstance();
 
@@ -76,8 +86,11 @@ final class SimulatedGateways {
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
-            .add(AdminGrpc.getSubmitMethod(), _ -> completedFuture(submit()))
-            .add(AdminGrpc.getGetOperationMethod(), _ -> completedFuture(completed))
+            .add(AdminGrpc.getSubmitMethod(), it -> completedFuture(submit(it)))
+            .add(AdminGrpc.getCancelMethod(), _ -> cancel())
+            .add(
+                AdminGrpc.getGetOperationMethod(),
+                _ -> holdsOperations ? cancelled.copy() : completedFuture(completed))
             .add(
                 AdminGrpc.getWatchMapMethod(),
                 it -> it.getKnownVersion() < 1 ? completedFuture(map()) : new CompletableFuture<>())
@@ -96,7 +109,7 @@ final class SimulatedGateways {
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
     var names = new ResourceNames(Optional.empty());
     var writes = new WriteHandlers(client, names, node.network().version(), node);
-    var tables = new TableAdminHandlers(client.admin(), names);
+    var tables = new TableAdminHandlers(client.admin(), names, node.network().version());
     var calls = new CallDispatcher(client, memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
@@ -147,7 +160,13 @@ final class SimulatedGateways {
         gateway, BigtableGrpc.getMutateRowMethod(), request.build(), connection, headers);
   }
 
-  private SubmitReply submit() {
+  private CompletableFuture<CancelReply> cancel() {
+    cancelled.complete(Operation.newBuilder().setState(Operation.State.ROLLED_BACK).build());
+    return completedFuture(CancelReply.getDefaultInstance());
+  }
+
+  private SubmitReply submit(SubmitRequest request) {
+    deadlinesMillis.add(request.getDeadlineMillis());
     applied.add("operation");
     return SubmitReply.getDefaultInstance();
   }
@@ -161,6 +180,8 @@ final class SimulatedGateways {
       Outcome.Builder outcome = reply.addOutcomesBuilder();
       if (refuses.test(what)) {
         outcome.getRefusalBuilder().setReason(Refusal.Reason.UNCERTAIN);
+      } else if (change.getTimeoutMillis() == 1) {
+        outcome.getRefusalBuilder().setReason(Refusal.Reason.OVERLOADED);
       } else {
         applied.add(what);
         mutationsApplied += change.getMutationsCount();

@@ -17,6 +17,11 @@ final class Attempt {
   final long shardId;
   final long stamp;
 
+  final int timesHeldUp;
+
+  /** It was sent with no time left, only because its caller had not shown that it still waits. */
+  volatile boolean wasUnwanted;
+
   /** Where it was queued. Used only under the router's lock. */
   @Nullable SendQueue lane;
 
@@ -41,6 +46,7 @@ final class Attempt {
             : request.number;
     this.shardId = shardId;
     this.stamp = request.stamp;
+    this.timesHeldUp = request.timesHeldUp;
     this.route = route;
   }
 

@@ -12,6 +12,7 @@ import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
@@ -34,6 +35,9 @@ final class Request {
 
   /** Its caller sends no more until it has the answer. */
   boolean awaited;
+
+  /** Asked as each copy leaves. */
+  BooleanSupplier isWanted = () -> true;
 
   boolean ended;
   boolean abandoned;
@@ -61,6 +65,9 @@ final class Request {
 
   /** Since its shard last changed. */
   int failures;
+
+  /** How often a server has refused it for its time on the way. */
+  int timesHeldUp;
 
   String lastTrouble = "no server answered";
 

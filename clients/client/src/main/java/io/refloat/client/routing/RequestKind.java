@@ -38,6 +38,14 @@ enum RequestKind {
   GET(256, 32),
   SCAN(1, 64);
 
+  /**
+   * Doubled each time that it is too short, so that a slow link or a busy server still gets the
+   * write.
+   */
+  private static final int FIRST_TRANSIT_MILLIS = 250;
+
+  private static final int MOST_DOUBLINGS = 8;
+
   final int maxBatch;
 
   /** Of one lane, that the server has said nothing of yet. */
@@ -66,9 +74,10 @@ enum RequestKind {
       long nowNanos,
       Duration timeout,
       List<Attempt> attempts) {
-    /** A change may have come with a shorter timeout of its own. */
+    /** A change may have come with a shorter timeout of its own. Servers begin none that has 1. */
     int timeoutMillis(Attempt attempt) {
-      long nanos = timeout.toNanos();
+      attempt.wasUnwanted = !attempt.request.isWanted.getAsBoolean();
+      long nanos = attempt.wasUnwanted ? 0 : timeout.toNanos();
       if (attempt.request.body instanceof Change change && change.getTimeoutMillis() > 0) {
         nanos = Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(change.getTimeoutMillis()));
       }
@@ -98,7 +107,7 @@ enum RequestKind {
   CompletableFuture<Reply> send(Network network, Batch batch, ServerClockReadings clocks) {
     Message request =
         switch (this) {
-          case WRITE -> write(batch, clocks);
+          case WRITE -> write(batch, clocks, network.version());
           case GET -> read(batch);
           case SCAN -> scan(batch, network.version());
         };
@@ -134,7 +143,7 @@ enum RequestKind {
     };
   }
 
-  private static WriteRequest write(Batch batch, ServerClockReadings clocks) {
+  private static WriteRequest write(Batch batch, ServerClockReadings clocks, VersionGate version) {
     var request =
         WriteRequest.newBuilder()
             .setLearnsFamilies(true)
@@ -149,6 +158,10 @@ enum RequestKind {
     if (batch.attempts().stream()
         .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
       request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
+      if (version.allows(ClusterVersion.V9)) {
+        int refusals = batch.attempts().stream().mapToInt(it -> it.timesHeldUp).max().orElse(0);
+        request.setMostTransitMillis(FIRST_TRANSIT_MILLIS << Math.min(refusals, MOST_DOUBLINGS));
+      }
     }
     for (Attempt attempt : batch.attempts()) {
       Change.Builder change =

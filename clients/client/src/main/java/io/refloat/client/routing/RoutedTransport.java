@@ -12,7 +12,9 @@ import io.refloat.protocol.data.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
@@ -47,6 +49,17 @@ record RoutedTransport(
   }
 
   @Override
+  public Optional<Pin> settledPin() {
+    return pin == null ? Optional.empty() : pin.settled();
+  }
+
+  @Override
+  public RowTransport resuming(Pin begun) {
+    return new RoutedTransport(
+        router, environment, families, new TablePin(begun, families), isAwaited);
+  }
+
+  @Override
   public RowTransport awaited() {
     return new RoutedTransport(router, environment, families, pin, true);
   }
@@ -60,8 +73,12 @@ record RoutedTransport(
 
   @Override
   public List<CompletableFuture<Outcome>> write(
-      String table, List<Change> changes, CompletableFuture<?> abandoned) {
+      String table,
+      List<Change> changes,
+      CompletableFuture<?> abandoned,
+      BooleanSupplier isWanted) {
     List<Request> requests = Request.writes(table, pin, changes);
+    requests.forEach(request -> request.isWanted = isWanted);
     router.submit(table, marked(requests), abandoned);
     return Request.outcomesOf(requests);
   }

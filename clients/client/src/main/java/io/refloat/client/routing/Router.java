@@ -337,7 +337,10 @@ public final class Router implements AutoCloseable {
       request.stamp = stamp;
     }
     String why = refusal.getMessage().isEmpty() ? refusal.getReason().name() : refusal.getMessage();
-    Duration hint = Duration.ofMillis(refusal.getRetryAfterMillis());
+    Duration hint = Duration.ofMillis(attempt.wasUnwanted ? 0 : refusal.getRetryAfterMillis());
+    if (refusal.getReason() == Refusal.Reason.OVERLOADED && hint.isZero() && !attempt.wasUnwanted) {
+      request.timesHeldUp++;
+    }
     if (refusal.getReason() == Refusal.Reason.NOT_SERVING) {
       awaitShard(request, why, hint);
     } else {

@@ -1,11 +1,13 @@
 package io.refloat.client.routing;
 
 import com.google.protobuf.Message;
+import io.refloat.protocol.RowTransport.Pin;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The table and families to which the requests of one piece of work keep. They are taken from its
@@ -30,6 +32,16 @@ final class TablePin {
   TablePin(long tableId, Map<Long, KnownFamilies> latest) {
     this.tableId = tableId;
     this.latest = latest;
+  }
+
+  TablePin(Pin begun, Map<Long, KnownFamilies> latest) {
+    this(begun.tableId(), latest);
+    families = KnownFamilies.unnamed(begun.tableId(), begun.familySet());
+    isAnswered = true;
+  }
+
+  Optional<Pin> settled() {
+    return isAnswered ? Optional.of(new Pin(tableId, families.token())) : Optional.empty();
   }
 
   boolean allows(long table) {

@@ -26,15 +26,20 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import io.grpc.Status;
 import io.refloat.client.Admin;
+import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
 import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.calls.ResourceNames.BackupName;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import io.refloat.protocol.admin.SnapshotSummary;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -96,15 +101,21 @@ public final class BackupHandlers {
             call,
             () ->
                 admin.snapshots().stream()
-                    .filter(
-                        it -> isBackup(it) && it.getName().compareTo(request.getPageToken()) > 0)
+                    .filter(it -> isBackup(it) && placeOf(it).compareTo(request.getPageToken()) > 0)
+                    .sorted(Comparator.comparing(BackupHandlers::placeOf))
                     .limit(size + 1)
                     .toList());
     var page = ListBackupsResponse.newBuilder();
     rest.stream()
         .limit(size)
         .forEach(it -> page.addBackups(describe(nameIn(request.getParent(), it.getName()), it)));
-    return page.setNextPageToken(rest.size() > size ? rest.get(size - 1).getName() : "").build();
+    return page.setNextPageToken(rest.size() > size ? placeOf(rest.get(size - 1)) : "").build();
+  }
+
+  /** Sorts the newest first, and serves as a page's token. */
+  private static String placeOf(SnapshotSummary backup) {
+    return HexFormat.of().toHexDigits(Long.MAX_VALUE - backup.getCreatedMicros())
+        + backup.getName();
   }
 
   public Backup update(UpdateBackupRequest request, GatewayCall call) {
@@ -128,7 +139,16 @@ public final class BackupHandlers {
     String table = names.table(resource);
     BackupName name = names.backup(request.getBackup());
     Backup source = lookUp(name);
-    long id = tables.run(OperationRequest.cloneTable(name.id(), table), call);
+    long id =
+        tables.run(OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO), call);
+    try {
+      keepAllVersions(table, call);
+    } catch (RefloatException e) {
+      // Most other codes would say that nothing was done.
+      throw failure(
+          Status.UNKNOWN,
+          "the table is restored, but may have its limits on versions: " + e.getMessage());
+    }
     var origin =
         BackupInfo.newBuilder()
             .setBackup(source.getName())
@@ -147,6 +167,18 @@ public final class BackupHandlers {
                     .setSourceType(RestoreSourceType.BACKUP)
                     .setBackupInfo(origin));
     return done(resource, id, metadata.build(), made.build());
+  }
+
+  /** In Bigtable a restored table inherits no rule for garbage. */
+  private void keepAllVersions(String table, GatewayCall call) {
+    List<FamilyChange> lifted =
+        tables.inTurn(call, () -> admin.table(table)).families().stream()
+            .filter(family -> family.maxVersions() != Integer.MAX_VALUE)
+            .map(family -> FamilyChange.updating(family.withMaxVersions(Integer.MAX_VALUE)))
+            .toList();
+    if (!lifted.isEmpty()) {
+      tables.run(OperationRequest.changeFamilies(table, lifted, List.of()), call);
+    }
   }
 
   private BackupName nameIn(String cluster, String id) {
@@ -187,7 +219,9 @@ public final class BackupHandlers {
             .setSizeBytes(snapshot.getStoredBytes())
             .setBackupType(Backup.BackupType.STANDARD)
             .setState(Backup.State.CREATING);
-    if (snapshot.getState() != SnapshotSummary.State.TAKING) {
+    if (snapshot.getState() == SnapshotSummary.State.DAMAGED) {
+      backup.setState(Backup.State.STATE_UNSPECIFIED).setEndTime(taken);
+    } else if (snapshot.getState() != SnapshotSummary.State.TAKING) {
       backup.setState(Backup.State.READY).setEndTime(taken);
     }
     if (snapshot.getExpiresMicros() != 0) {

@@ -19,9 +19,13 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.protocol.table.Granularity;
+import io.refloat.protocol.table.TableSchema;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -36,13 +40,18 @@ public final class TableAdminHandlers {
   /** The number of the granularity MICROS, which is newer than our generated classes. */
   private static final int MICROS = 2;
 
+  /** The longest that a coordinator takes. */
+  private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
+
   private final Admin admin;
   private final ResourceNames names;
+  private final VersionGate version;
 
   /** The size of the list of tables is known only once it is here, so one is fetched at a time. */
   private final Lock listing = new ReentrantLock(true);
 
-  public TableAdminHandlers(Admin admin, ResourceNames names) {
+  public TableAdminHandlers(Admin admin, ResourceNames names, VersionGate version) {
+    this.version = version;
     this.admin = admin;
     this.names = names;
   }
@@ -132,10 +141,14 @@ public final class TableAdminHandlers {
     if (request.getModificationsCount() == 0) {
       throw invalid("there must be a modification");
     }
+    TableSchema seen = inTurn(call, () -> admin.schema(table));
     TableInfo before = lookUp(table, call);
     var changes = new FamilyChanges(before.families());
     request.getModificationsList().forEach(changes::apply);
-    changes.toOperation(table).ifPresent(operation -> run(operation, call));
+    changes
+        .toOperation(table)
+        .map(operation -> version.allows(ClusterVersion.V9) ? operation.keepingTo(seen) : operation)
+        .ifPresent(operation -> run(operation, call));
     try {
       return describe(request.getName(), lookUp(table, call));
     } catch (RefloatException e) {
@@ -147,7 +160,14 @@ public final class TableAdminHandlers {
   /** Returns the id of the operation, which has completed. */
   long run(OperationRequest operation, GatewayCall call) {
     call.beginChange();
-    return admin.run(operation.withSubmitter(call.caller().orElse("gateway")), call.end()).getId();
+    OperationRequest timed =
+        call.timeLeft()
+            .map(
+                left ->
+                    Duration.ofMillis(Math.clamp(left.toMillis(), 1, LONGEST_DEADLINE.toMillis())))
+            .map(operation::withDeadline)
+            .orElse(operation);
+    return admin.run(timed.withSubmitter(call.caller().orElse("gateway")), call.end()).getId();
   }
 
   private TableInfo lookUp(String table, GatewayCall call) {

@@ -104,7 +104,7 @@ public final class CallDispatcher {
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        var call = new GatewayCall(memory, ClientLibrary.of(headers), environment);
+        var call = new GatewayCall(memory, headers, environment);
         call.takeTimeoutFrom(headers);
         return call.tracer();
       }

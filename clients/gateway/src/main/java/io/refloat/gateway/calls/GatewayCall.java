@@ -11,6 +11,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.internal.GrpcUtil;
+import io.refloat.client.Table;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
@@ -56,6 +57,7 @@ public final class GatewayCall {
   private final Reservation forCopy;
 
   private final ClientLibrary library;
+  private final PinCookie pinCookie;
   private final Environment environment;
 
   /** Raised when the stream has room, the ping is answered or the call ends. */
@@ -69,17 +71,18 @@ public final class GatewayCall {
   private volatile Duration callersClockAhead = Duration.ZERO;
   private final long beganNanos;
   private volatile @Nullable Status ended;
+  private volatile @Nullable CallerPresence presence;
 
   // Guarded by this, since gRPC's calls are not safe to share.
   private @Nullable ServerCall<?, MessageLite> stream;
-  private @Nullable CompletableFuture<?> ping;
   private long sentBytes;
   private int lastResponseBytes;
   private boolean sentHeaders;
   private boolean beganChange;
 
-  GatewayCall(CallMemory memory, ClientLibrary library, Environment environment) {
-    this.library = library;
+  GatewayCall(CallMemory memory, Metadata headers, Environment environment) {
+    library = ClientLibrary.of(headers);
+    pinCookie = new PinCookie(headers);
     account = memory.open(this::evict);
     onStream = account.reserve();
     forCopy = account.reserve();
@@ -139,16 +142,23 @@ public final class GatewayCall {
     }
   }
 
-  /**
-   * Comes before anything that has an effect. Until then the call may be told that it had none. The
-   * first waits for proof that the caller had not given up when its request arrived.
-   */
-  public void beginChange() {
-    CompletableFuture<?> answer = pingCaller();
-    while (!answer.isDone()) {
+  /** Waits for fresh proof that the caller has not given up. */
+  public void awaitCaller() {
+    while (!isCallerWaiting()) {
       checkAlive();
       stallWhile(news::await);
     }
+  }
+
+  /** Whether there is such proof now. Never blocks. */
+  public boolean isCallerWaiting() {
+    CallerPresence known = presence;
+    return (known == null ? pingCaller() : known).isShown();
+  }
+
+  /** Comes before anything that has an effect. Until then the call may be told that it had none. */
+  public void beginChange() {
+    awaitCaller();
     // After a pause this thread may run before the timer does.
     if (timeLeft().filter(left -> !left.isPositive()).isPresent()) {
       finish(LATE);
@@ -160,14 +170,21 @@ public final class GatewayCall {
     account.grantFullPatience();
   }
 
-  /** Pings once. A caller that has given up sent its reset before it could answer. */
-  synchronized CompletableFuture<?> pingCaller() {
-    if (ping == null) {
+  /** Begins to ping. A caller that has given up sent its reset before it could answer. */
+  synchronized CallerPresence pingCaller() {
+    CallerPresence known = presence;
+    if (known == null) {
       Attributes connection = Objects.requireNonNull(stream).getAttributes();
-      ping = Objects.requireNonNull(connection.get(CallerPings.OF_CONNECTION)).ping();
-      var _ = ping.thenRun(news::raise);
+      CallerPings pings = Objects.requireNonNull(connection.get(CallerPings.OF_CONNECTION));
+      known = CallerPresence.watch(pings, end, news::raise, environment);
+      presence = known;
     }
-    return ping;
+    return known;
+  }
+
+  /** Pins a read to what the attempt that it resumes has read, and tells the next attempt. */
+  public Table pinAcrossAttempts(Table table) {
+    return pinCookie.pin(table);
   }
 
   /** Completes when the call has ended, in whatever way. */
@@ -218,7 +235,7 @@ public final class GatewayCall {
     checkAlive();
     ServerCall<?, MessageLite> open = Objects.requireNonNull(stream);
     if (!sentHeaders) {
-      open.sendHeaders(new Metadata());
+      open.sendHeaders(pinCookie.headers());
       sentHeaders = true;
     } else if (!open.isReady()) {
       return false;

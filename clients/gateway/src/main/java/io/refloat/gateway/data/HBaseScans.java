@@ -3,14 +3,15 @@ package io.refloat.gateway.data;
 import static io.refloat.gateway.calls.CallStatuses.failure;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
 
+import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.RowSet;
 import com.google.bigtable.v2.TimestampRange;
+import com.google.bigtable.v2.ValueRange;
 import io.grpc.Status;
 import io.refloat.gateway.calls.ClientLibrary;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Refuses the requests that {@code bigtable-hbase} may have made out of another scan than they
@@ -20,18 +21,16 @@ final class HBaseScans {
   private HBaseScans() {}
 
   static void check(ReadRowsRequest request, ClientLibrary library) {
-    if (!library.isHBase()) {
+    if (!library.mayBeHBase()) {
       return;
     }
     RowSet rows = request.getRows();
     // For the whole table it sends one range with no bounds.
     if (rows.getRowKeysCount() + rows.getRowRangesCount() == 0) {
-      throw invalid("the scan's range of rows is empty, which bigtable-hbase sends as every row");
+      throw refusal(
+          library, "the scan's range of rows is empty, which bigtable-hbase sends as every row");
     }
-    if (hasTimesWithNoBounds(request.getFilter())) {
-      throw invalid(
-          "bigtable-hbase sends the empty range of time at 0 as it sends all time. Leave the range out, or give it an end between 1 and Long.MAX_VALUE - 1");
-    }
+    check(request.getFilter(), library);
     if (library == ClientLibrary.HBASE_THAT_DROPS_REVERSAL && rows.getRowRangesCount() > 0) {
       throw failure(
           Status.FAILED_PRECONDITION,
@@ -41,12 +40,48 @@ final class HBaseScans {
     }
   }
 
-  private static boolean hasTimesWithNoBounds(RowFilter filter) {
-    if (filter.hasTimestampRangeFilter()) {
-      return filter.getTimestampRangeFilter().equals(TimestampRange.getDefaultInstance());
+  static void check(RowFilter filter, ClientLibrary library) {
+    if (!library.mayBeHBase()) {
+      return;
     }
-    return Stream.of(filter.getChain().getFiltersList(), filter.getInterleave().getFiltersList())
-        .flatMap(List::stream)
-        .anyMatch(HBaseScans::hasTimesWithNoBounds);
+    if (filter.hasTimestampRangeFilter()
+        && filter.getTimestampRangeFilter().equals(TimestampRange.getDefaultInstance())) {
+      throw refusal(
+          library,
+          "bigtable-hbase sends the empty range of time at 0 as it sends all time. Leave the range out, or give it an end between 1 and Long.MAX_VALUE - 1");
+    }
+    if ((filter.hasValueRangeFilter() && hasNoBound(filter.getValueRangeFilter()))
+        || (filter.hasColumnRangeFilter() && hasNoBound(filter.getColumnRangeFilter()))) {
+      throw refusal(
+          library,
+          "bigtable-hbase sends a comparison of order with an empty value or qualifier as one that everything passes. Use EQUAL, or compare with a single zero byte");
+    }
+    partsOf(filter).forEach(part -> check(part, library));
+  }
+
+  private static List<RowFilter> partsOf(RowFilter filter) {
+    if (filter.hasCondition()) {
+      RowFilter.Condition condition = filter.getCondition();
+      return List.of(
+          condition.getPredicateFilter(), condition.getTrueFilter(), condition.getFalseFilter());
+    }
+    return filter.hasChain()
+        ? filter.getChain().getFiltersList()
+        : filter.getInterleave().getFiltersList();
+  }
+
+  private static boolean hasNoBound(ValueRange range) {
+    return range.equals(ValueRange.getDefaultInstance());
+  }
+
+  private static boolean hasNoBound(ColumnRange range) {
+    return range.equals(ColumnRange.newBuilder().setFamilyName(range.getFamilyName()).build());
+  }
+
+  private static RuntimeException refusal(ClientLibrary library, String why) {
+    return invalid(
+        library == ClientLibrary.UNKNOWN
+            ? "have your proxy pass the user agent on, or this may come from bigtable-hbase: " + why
+            : why);
   }
 }

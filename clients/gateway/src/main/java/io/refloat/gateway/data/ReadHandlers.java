@@ -46,10 +46,9 @@ public final class ReadHandlers {
   public void readRows(ReadRowsRequest request, GatewayCall call, Consumer<ReadRowsResponse> out) {
     // That also ends its scans, which may otherwise pass the whole table in search of one row.
     Table table =
-        client
-            .table(names.table(request.getTableName(), request.getAppProfileId()))
+        call.pinAcrossAttempts(
+                client.table(names.table(request.getTableName(), request.getAppProfileId())))
             .awaited()
-            .pinned()
             .abandoningWritesWhen(call.end());
     switch (request.getRequestStatsView()) {
       case REQUEST_STATS_VIEW_UNSPECIFIED, REQUEST_STATS_NONE -> {}

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class RowMutations {
   private static final long SERVER_TIME = -1;
+  private static final long LAST_MILLISECOND = Long.MAX_VALUE / 1_000 * 1_000;
 
   /** A field of Mutation, and one of its values, that are newer than our generated classes. */
   private static final int TIMESTAMP_ORIGIN = 7;
@@ -177,10 +178,16 @@ final class RowMutations {
       change.put(family, qualifier, cell.getValue());
     } else if (isStampedByLibrary(mutations.get(position)) && micros % 1_000 != 0) {
       change.putRounded(family, qualifier, micros, cell.getValue());
-    } else if (call.library().isHBase()) {
-      change.putInPlaceOfAny(family, qualifier, micros, cell.getValue());
+    } else if (micros == LAST_MILLISECOND && call.library().mayBeHBase()) {
+      throw invalid(
+          "bigtable-hbase sends every timestamp from Long.MAX_VALUE / 1000 up as that one, so such versions would replace each other");
     } else {
-      change.putInPlace(family, qualifier, micros, cell.getValue());
+      switch (call.library()) {
+        case PLAIN -> change.put(family, qualifier, micros, cell.getValue());
+        case UNKNOWN -> change.putInPlace(family, qualifier, micros, cell.getValue());
+        case HBASE, HBASE_THAT_DROPS_REVERSAL ->
+            change.putInPlaceOfAny(family, qualifier, micros, cell.getValue());
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.client.WriteResult;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
@@ -30,7 +31,7 @@ final class RowTransactions {
   /** Each try fails only because another change to the same cells has succeeded. */
   private static final int MAX_TRIES = 1_000;
 
-  private final RowLocks locks = new RowLocks();
+  private final RowLocks locks;
   private final Metrics.Counter conflicts;
 
   /**
@@ -41,11 +42,14 @@ final class RowTransactions {
    */
   record Decision<T>(Optional<RowChange> change, Function<List<Long>, T> answer) {}
 
-  RowTransactions(Metrics metrics) {
+  RowTransactions(Environment environment) {
+    locks = new RowLocks(environment);
     conflicts =
-        metrics.counter(
-            "refloat_gateway_conflicts_total",
-            "Tries at an atomic change that began again, because its row had changed.");
+        environment
+            .metrics()
+            .counter(
+                "refloat_gateway_conflicts_total",
+                "Tries at an atomic change that began again, because its row had changed.");
   }
 
   /** If a filter has named {@code families}, one that the table lacks is NOT_FOUND. */
@@ -59,9 +63,10 @@ final class RowTransactions {
     RowSpan span = RowSpan.ofKey(row);
     Cells cells = needed.cells().requiringFamilies(families);
     Function<Reservation, Row> read = held -> read(table, span, cells, held);
+    call.awaitCaller();
     try {
       return locks.holding(
-          table.name(), row, () -> untilUnopposed(table, read, needed, call, rule));
+          table.name(), row, call.end(), () -> untilUnopposed(table, read, needed, call, rule));
     } catch (MissingFamilyException e) {
       throw families.isEmpty() ? e : notFound(e);
     }

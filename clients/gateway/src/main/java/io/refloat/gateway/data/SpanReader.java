@@ -34,6 +34,7 @@ final class SpanReader {
   private static final long SMALL_PAGE_BYTES = 64 << 10;
 
   private final Table table;
+  private final Table unmetered;
   private final RowSpan span;
   private final boolean reversed;
 
@@ -47,6 +48,10 @@ final class SpanReader {
   private long rowsOfSmallPage = 1;
   private @Nullable RowSpan rest;
   private ByteString scannedThrough = ByteString.EMPTY;
+
+  /** The keys that it covered, if {@link #scannedThrough} is the lowest of them and no row's. */
+  private @Nullable Scan lastEmptyPage;
+
   private @Nullable Reservation held;
   private long paidBytes;
   private @Nullable RuntimeException refusal;
@@ -55,6 +60,7 @@ final class SpanReader {
   SpanReader(Table table, RowSpan span, boolean reversed, Keys keys, Cells cells, long likelyRows) {
     this.keys = keys;
     this.table = table.withPieceListener(piece -> pay(heapOf(piece)));
+    this.unmetered = table;
     this.span = span;
     this.reversed = reversed;
     this.rest = span;
@@ -67,11 +73,19 @@ final class SpanReader {
   }
 
   /**
-   * The pages so far had every row as far as this key and including it. It need not be a row's, and
-   * is empty while none is known.
+   * The pages so far had every row as far as this key and including it. It is text or a row's,
+   * since Node's client decodes it, and is empty if none is known. May block.
    */
   ByteString scannedThrough() {
-    return scannedThrough;
+    Scan passed = lastEmptyPage;
+    if (passed == null || scannedThrough.isValidUtf8()) {
+      return scannedThrough;
+    }
+    Scan first = passed.select(Cells.NEWEST.keysOnly()).limit(1);
+    // If this fails for a reason that concerns the read, so does its next page.
+    List<Row> rows =
+        unmetered.scan(first).withEmptyPages().nextPageAsync().exceptionally(_ -> List.of()).join();
+    return rows.isEmpty() ? ByteString.EMPTY : rows.getFirst().key();
   }
 
   /** A page may have no rows and still not be the last. */
@@ -136,19 +150,26 @@ final class SpanReader {
 
   private void moveBeyond(List<Row> rows) {
     ByteString from = Objects.requireNonNull(rest).start();
+    ByteString until = rest.end();
     Optional<ByteString> next = scanner == null ? Optional.empty() : scanner.position();
     rest = next.map(key -> reversed ? span.before(key) : span.from(key)).orElse(null);
     if (!rows.isEmpty()) {
       scannedThrough = rows.getLast().key();
+      lastEmptyPage = null;
       if (scanner != null && scannerRows + rows.size() == scannerLimit) {
         rest = reversed ? span.before(scannedThrough) : span.after(scannedThrough);
       }
     } else if (reversed) {
-      scannedThrough = next.orElse(scannedThrough);
+      next.filter(key -> !key.equals(until)).ifPresent(key -> passEmpty(key, until));
     } else if (!next.equals(Optional.of(from)) && !from.equals(span.end())) {
       // The store tells only the first key that it has not looked at, so this lags by a page.
-      scannedThrough = from;
+      passEmpty(from, next.orElse(until));
     }
+  }
+
+  private void passEmpty(ByteString from, ByteString until) {
+    scannedThrough = from;
+    lastEmptyPage = Scan.range(from, until);
   }
 
   private static @Nullable Throwable unwrapped(@Nullable Throwable failure) {

@@ -25,6 +25,7 @@ import io.refloat.gateway.filter.CompiledFilter;
 import io.refloat.gateway.filter.Pushdown;
 import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,9 @@ import java.util.function.Consumer;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
 public final class WriteHandlers {
+  /** Only a write with some deadline has its time on the way to a server measured. */
+  private static final Duration NO_DEADLINE = Duration.ofDays(1);
+
   private final RefloatClient client;
   private final ResourceNames names;
   private final VersionGate version;
@@ -44,7 +48,7 @@ public final class WriteHandlers {
     this.client = client;
     this.names = names;
     this.environment = environment;
-    this.transactions = new RowTransactions(environment.metrics());
+    this.transactions = new RowTransactions(environment);
   }
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
@@ -75,6 +79,7 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
+    HBaseScans.check(request.getPredicateFilter(), call.library());
     var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call);
     var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call);
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
@@ -153,6 +158,9 @@ public final class WriteHandlers {
         .table(names.table(resource, appProfile))
         .awaited()
         .pinned()
-        .abandoningWritesWhen(call.end(), call::timeLeft);
+        .abandoningWritesWhen(
+            call.end(),
+            () -> call.timeLeft().or(() -> Optional.of(NO_DEADLINE)),
+            call::isCallerWaiting);
   }
 }

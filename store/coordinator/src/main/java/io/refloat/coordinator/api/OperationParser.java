@@ -325,6 +325,7 @@ final class OperationParser {
   private static AlterTable alter(
       String table, io.refloat.protocol.admin.AlterTable asked, boolean undoable) {
     requireFew(asked.getChangeFamiliesCount());
+    require(asked.getSeenTableId() >= 0 && asked.getSeenLastFamilyId() >= 0, "no id is so high");
     List<FamilyAlteration> changes =
         Stream.concat(
                 families(asked.getSetFamiliesList()).stream().map(FamilyAlteration::to),
@@ -336,7 +337,13 @@ final class OperationParser {
     requireDistinct(
         Stream.concat(changes.stream().map(FamilyAlteration::name), dropped.stream()).toList());
     return new AlterTable(
-        table, changes, dropped, asked.getKeepsCells(), undoable && !asked.getKeepsCells());
+        table,
+        changes,
+        dropped,
+        asked.getKeepsCells(),
+        undoable && !asked.getKeepsCells(),
+        Optional.of(new AlterTable.Seen(asked.getSeenTableId(), asked.getSeenLastFamilyId()))
+            .filter(seen -> seen.tableId() != 0));
   }
 
   private static FamilyAlteration change(io.refloat.protocol.admin.FamilyChange asked) {

@@ -104,7 +104,22 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               .list(families, StateEncoder::family)
               .list(keys, StateEncoder::key)
               .granularity(granularity);
-      case AlterTable(var table, var changes, var dropped, boolean keepsCells, boolean undoable) ->
+      case AlterTable alter when alter.seen().isPresent() ->
+          out.number(179)
+              .text(alter.table())
+              .list(alter.changes(), ProcedureCodec::write)
+              .list(alter.dropped(), StateEncoder::text)
+              .flag(alter.keepsCells())
+              .flag(alter.undoable())
+              .number(alter.seen().orElseThrow().tableId())
+              .number(alter.seen().orElseThrow().lastFamilyId());
+      case AlterTable(
+              var table,
+              var changes,
+              var dropped,
+              boolean keepsCells,
+              boolean undoable,
+              _) ->
           out.number(undoable ? 171 : keepsCells ? 41 : 9)
               .text(table)
               .list(changes, ProcedureCodec::write)
@@ -137,6 +152,14 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
+      case 179 ->
+          new AlterTable(
+              in.text(),
+              in.list(ProcedureCodec::familyChange),
+              in.list(StateDecoder::text),
+              in.flag(),
+              in.flag(),
+              Optional.of(new AlterTable.Seen(in.number(), in.integer())));
       case 9, 41, 171 ->
           new AlterTable(
               in.text(),

@@ -23,14 +23,29 @@ import java.util.stream.Stream;
  *
  * @param keepsCells whether it is refused if it would delete any
  * @param undoable whether it first takes a snapshot, if it deletes any
+ * @param seen the schema that its submitter meant
  */
 public record AlterTable(
     String table,
     List<FamilyAlteration> changes,
     List<String> dropped,
     boolean keepsCells,
-    boolean undoable)
+    boolean undoable,
+    Optional<Seen> seen)
     implements Operation {
+  /** Ids are never used again, so these tell a table or family from a later one of its name. */
+  public record Seen(long tableId, int lastFamilyId) {}
+
+  /** One that goes by names alone. */
+  public AlterTable(
+      String table,
+      List<FamilyAlteration> changes,
+      List<String> dropped,
+      boolean keepsCells,
+      boolean undoable) {
+    this(table, changes, dropped, keepsCells, undoable, Optional.empty());
+  }
+
   /** One that takes no snapshot. */
   public AlterTable(
       String table, List<FamilyAlteration> changes, List<String> dropped, boolean keepsCells) {
@@ -41,7 +56,9 @@ public record AlterTable(
   public Refusable storableAt(ClusterVersion version) {
     return ClusterVersion.V6.isAfter(version)
         ? new AlterTable(table, changes, dropped, keepsCells)
-        : this;
+        : ClusterVersion.V9.isAfter(version)
+            ? new AlterTable(table, changes, dropped, keepsCells, undoable)
+            : this;
   }
 
   @Override
@@ -123,8 +140,20 @@ public record AlterTable(
   public Optional<Refusal> refusal(ClusterState state) {
     return Refusal.unlessTableExists(state, table)
         .or(() -> refusal(tableIn(state).schema()))
+        .or(() -> seen.flatMap(it -> namesake(tableIn(state).schema(), it)))
         .or(() -> tooLarge(state))
         .or(() -> unconfirmed(tableIn(state).schema()));
+  }
+
+  private Optional<Refusal> namesake(TableDescriptor schema, Seen meant) {
+    List<String> named =
+        Stream.concat(dropped.stream(), changes.stream().map(FamilyAlteration::name)).toList();
+    return Refusal.when(
+        schema.table().value() != meant.tableId()
+            || schema.families().stream()
+                .anyMatch(it -> it.id() > meant.lastFamilyId() && named.contains(it.name())),
+        Refusal.Kind.NOT_FOUND,
+        "table '" + table + "', or a family that this names, has been dropped and made again");
   }
 
   private Optional<Refusal> unconfirmed(TableDescriptor schema) {

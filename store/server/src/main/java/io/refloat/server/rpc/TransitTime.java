@@ -19,7 +19,10 @@ record TransitTime(long incarnation, Environment environment) {
         .build();
   }
 
-  /** The request with the timeouts that are left. Null if none is, or if that cannot be told. */
+  /**
+   * The request with the timeouts that are left. Null if none is, if that cannot be told, or if it
+   * took so long that its sender must say again that it is wanted.
+   */
   @Nullable WriteRequest takenOff(WriteRequest request) {
     if (!request.hasSentAt()) {
       return request;
@@ -28,6 +31,10 @@ record TransitTime(long incarnation, Environment environment) {
       return null;
     }
     long nanos = Math.max(environment.nanos() - request.getSentAt().getNanos(), 0);
+    long most = Integer.toUnsignedLong(request.getMostTransitMillis());
+    if (most != 0 && TimeUnit.NANOSECONDS.toMillis(nanos) > most) {
+      return null;
+    }
     WriteRequest.Builder shortened = request.toBuilder();
     boolean anyLeft = false;
     for (Change.Builder change : shortened.getChangesBuilderList()) {

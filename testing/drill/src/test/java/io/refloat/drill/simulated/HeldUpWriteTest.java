@@ -11,6 +11,7 @@ import io.refloat.client.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +37,34 @@ class HeldUpWriteTest {
           var delete = forCaller.writeAsync(RowChange.of("r").deleteRow());
           cluster.sleep(ofMillis(500));
           left.complete(true);
+          servers.forEach(name -> cluster.node(name).resume());
+          cluster.sleep(ofSeconds(2));
+
+          assertThat(table.get("r")).isPresent();
+          assertThat(delete).isCompletedExceptionally();
+        });
+  }
+
+  /** As when a connection breaks, which is long before the deadline. */
+  @Test
+  void norLongAfterItsCallerHasLeft() {
+    PlainCluster.run(
+        cluster -> {
+          cluster
+              .client
+              .admin()
+              .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+          Table table = cluster.client.table("t");
+          var left = new CompletableFuture<Boolean>();
+          Table forCaller = table.abandoningWritesWhen(left, () -> Optional.of(ofSeconds(20)));
+          forCaller.write(RowChange.of("r").put("f", "q", "kept"));
+
+          List<String> servers = List.of("server-1", "server-2", "server-3");
+          servers.forEach(name -> cluster.node(name).pause());
+          var delete = forCaller.writeAsync(RowChange.of("r").deleteRow());
+          cluster.sleep(ofMillis(100));
+          left.complete(true);
+          cluster.sleep(ofMillis(400));
           servers.forEach(name -> cluster.node(name).resume());
           cluster.sleep(ofSeconds(2));
 
