@@ -133,6 +133,11 @@ public record Timeouts(
     return call.multipliedBy(2);
   }
 
+  /** For a call that nobody else could answer in its peer's place. */
+  public RetryPatience patience() {
+    return new RetryPatience(call, call.multipliedBy(10));
+  }
+
   /** A disk that fails for this long, or takes this long over one call, counts as dead. */
   public Duration deadDisk() {
     return giveUp().multipliedBy(2);
