@@ -61,3 +61,61 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a, part: revoked}
             exp_annotations: {summary: "a cannot take up a part of its credentials: revoked"}
+  - name: at Prometheus's default interval, offline shards page though every second scrape fails
+    interval: 1m
+    input_series:
+      - series: refloat_shards_offline{instance="a"}
+        values: 16 stale 16 stale 16 stale
+    alert_rule_test:
+      - alertname: RefloatShardsOffline
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 16 shards are served by nobody}
+  - name: a loss that only a client has seen pages
+    interval: 1m
+    input_series:
+      - {series: 'refloat_lost_segments{instance="c"}', values: 0x5}
+      - {series: 'refloat_reported_losses{instance="a"}', values: 1x5}
+    alert_rule_test:
+      - alertname: RefloatDataLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "1 files or parts of logs are lost; 'refloat lost list' names the tables and keys"}
+  - name: files that cannot be read page while repair still waits for their nodes
+    interval: 1m
+    input_series:
+      - {series: 'refloat_unreadable_segments{instance="c"}', values: 4x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RefloatFilesUnreadable", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 1}]
+  - name: two dead members of five page, however long they have been gone
+    interval: 1m
+    input_series:
+      - {series: 'refloat_catalog_members{instance="a"}', values: 5x20}
+      - {series: 'refloat_ready{instance="a"}', values: 1x20}
+      - {series: 'refloat_ready{instance="b"}', values: 1x20}
+      - {series: 'refloat_ready{instance="c"}', values: 1x20}
+      - {series: 'refloat_node{instance="a",role="catalog"}', values: 1x20}
+      - {series: 'refloat_node{instance="b",role="catalog"}', values: 1x20}
+      - {series: 'refloat_node{instance="c",role="catalog"}', values: 1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RefloatCatalogHasNoSpareMember", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: "{}", value: 1}]
+  - name: a catalog that was cut from five members to three pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'refloat_catalog_members{instance="a"}', values: 5 3x20}
+      - {series: 'refloat_ready{instance="a"}', values: 1x20}
+      - {series: 'refloat_ready{instance="b"}', values: 1x20}
+      - {series: 'refloat_ready{instance="c"}', values: 1x20}
+      - {series: 'refloat_node{instance="a",role="catalog"}', values: 1x20}
+      - {series: 'refloat_node{instance="b",role="catalog"}', values: 1x20}
+      - {series: 'refloat_node{instance="c",role="catalog"}', values: 1x20}
+      - {series: 'refloat_node{instance="d",role="catalog"}', values: 1 stale}
+      - {series: 'refloat_node{instance="e",role="catalog"}', values: 1 stale}
+    alert_rule_test:
+      - {alertname: RefloatCatalogHasNoSpareMember, eval_time: 15m}

@@ -4,12 +4,13 @@
 #
 # Only the active coordinator, or the catalog's leader, has the series about the whole cluster. A
 # gap in one would begin an alert's wait again, so each is bridged: the present value if there is
-# one, and otherwise the last. A longer gap than 45 s raises an alert of its own.
+# one, and otherwise the last. A gap of over 30 s also raises an alert of its own.
 groups:
   - name: refloat-pages
+    interval: 15s
     rules:
       - alert: RefloatShardsOffline
-        expr: (max(refloat_shards_offline) or max(last_over_time(refloat_shards_offline[45s]))) > 0
+        expr: (max(refloat_shards_offline) or max(last_over_time(refloat_shards_offline[5m]))) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} shards are served by nobody"}
@@ -31,22 +32,29 @@ groups:
       - alert: RefloatCatalogHasNoSpareMember
         expr: >-
           sum(refloat_ready and on (instance) refloat_node{role="catalog"})
-          <= floor(count(last_over_time(refloat_node{role="catalog"}[1d])) / 2) + 1
+          <= floor(max(refloat_catalog_members and on (instance) refloat_ready == 1) / 2) + 1
         for: 10m
         labels: {severity: page}
         annotations: {summary: "The catalog has {{ $value }} ready members, and cannot lose another"}
       - alert: RefloatStorageFull
-        expr: (max(refloat_storage_full) or max(last_over_time(refloat_storage_full[45s]))) == 1
+        expr: (max(refloat_storage_full) or max(last_over_time(refloat_storage_full[5m]))) == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Shared storage is full, and writes are refused"}
       - alert: RefloatDataLost
-        expr: (max(refloat_lost_segments) or max(last_over_time(refloat_lost_segments[45s]))) > 0
+        expr: >-
+          (max(refloat_lost_segments) or max(last_over_time(refloat_lost_segments[5m]))) > 0
+          or (max(refloat_reported_losses) or max(last_over_time(refloat_reported_losses[5m]))) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} files or parts of logs have no copy left; 'refloat lost list' names the tables and keys"}
+        annotations: {summary: "{{ $value }} files or parts of logs are lost; 'refloat lost list' names the tables and keys"}
+      - alert: RefloatFilesUnreadable
+        expr: (max(refloat_unreadable_segments) or max(last_over_time(refloat_unreadable_segments[5m]))) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} files or parts of logs have no copy on a live node"}
       - alert: RefloatUnderReplicated
-        expr: (max(refloat_under_replicated_segments) or max(last_over_time(refloat_under_replicated_segments[45s]))) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
+        expr: (max(refloat_under_replicated_segments) or max(last_over_time(refloat_under_replicated_segments[5m]))) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
         for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} segments lack a copy, and repair is not gaining"}
@@ -56,6 +64,7 @@ groups:
         annotations: {summary: "A node's certificate expires within a day"}
 
   - name: refloat-tickets
+    interval: 15s
     rules:
       - alert: RefloatNodeDown
         expr: up{job="refloat"} == 0 or refloat_ready == 0
@@ -73,7 +82,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The catalog does not keep a leader"}
       - alert: RefloatShardsQuarantined
-        expr: (max(refloat_shards_quarantined) or max(last_over_time(refloat_shards_quarantined[45s]))) > 0
+        expr: (max(refloat_shards_quarantined) or max(last_over_time(refloat_shards_quarantined[5m]))) > 0
         labels: {severity: ticket}
         annotations: {summary: "Servers keep crashing under {{ $value }} shards"}
       - alert: RefloatSnapshotsFailing
@@ -82,17 +91,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The coordinator's snapshots keep failing, so its restart takes ever longer"}
       - alert: RefloatOperationStuck
-        expr: (max(refloat_operations_stuck) or max(last_over_time(refloat_operations_stuck[45s]))) > 0
+        expr: (max(refloat_operations_stuck) or max(last_over_time(refloat_operations_stuck[5m]))) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} operations keep failing and cannot roll back"}
       - alert: RefloatUnbalanced
-        expr: (min(refloat_balancer_least_share) or min(last_over_time(refloat_balancer_least_share[45s]))) < 0.75
+        expr: (min(refloat_balancer_least_share) or min(last_over_time(refloat_balancer_least_share[5m]))) < 0.75
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A server has only {{ $value | humanizePercentage }} of its share of shards"}
       - alert: RefloatAutomationPaused
-        expr: (max(refloat_automation_paused) or max(last_over_time(refloat_automation_paused[45s]))) == 1
+        expr: (max(refloat_automation_paused) or max(last_over_time(refloat_automation_paused[5m]))) == 1
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "No shard has been balanced, split or merged for half an hour"}

@@ -53,11 +53,20 @@ long export(Table table, Path file) throws IOException {
 
 /** Names need no quoting. The token lets the script be run again after a failure. */
 List<String> commandsFor(TableInfo table) {
-  String families = table.families().stream().map(this::option).collect(Collectors.joining(" "));
+  if (table.families().isEmpty()) { // the command creates no table without one
+    return List.of(
+        creation(table, "--family stand_in"),
+        "\"$@\" table alter %s --drop-family stand_in --yes --purge --token %s"
+            .formatted(table.name(), UUID.randomUUID()));
+  }
   return List.of(
-      "\"$@\" table create %1$s %2$s --splits \"$here/%1$s.splits\" --token %3$s"
-          .formatted(table.name(), families, UUID.randomUUID()),
+      creation(table, table.families().stream().map(this::option).collect(Collectors.joining(" "))),
       "\"$@\" import %1$s < \"$here/%1$s.tsv\"".formatted(table.name()));
+}
+
+String creation(TableInfo table, String families) {
+  return "\"$@\" table create %1$s %2$s --splits \"$here/%1$s.splits\" --token %3$s"
+      .formatted(table.name(), families, UUID.randomUUID());
 }
 
 String option(Family family) {

@@ -301,3 +301,14 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | GW3 | [A paused caller kept a row from all others](paused-caller-held-a-row.md) | fixed |
 | GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed |
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | open |
+| OP8, N38 | [A mount that never answered kept a machine's other nodes down](hung-mount-kept-a-machine-down.md) | fixed |
+| OP9 | [`cluster down` killed a deployed machine, and denied it](down-killed-nodes-and-denied-it.md) | fixed |
+| OT3 | [A damaged `cluster-id` kept a machine's servers down](damaged-cluster-id-kept-nodes-down.md) | fixed |
+| OP11, OP12, AS3, AS12 | [Alerts missed an outage and a reported loss, and guessed the size of the catalog](alerts-missed-outages-and-losses.md) | fixed |
+| OP13 | [An interrupted export left its clone behind](interrupted-export-left-its-clone.md) | fixed |
+| OP15, N58 | [A refusal's advice to confirm could not be followed with a token](advice-to-confirm-could-not-be-followed.md) | fixed |
+| UP4, UP9 | [Two kinds of put of the first client were refused](first-clients-puts-were-refused.md) | fixed |
+| UP6 | [On HDFS, a forgotten coordinator kept the new build out](forgotten-coordinator-kept-the-new-build-out.md) | fixed |
+| UP7 | [A server took its version from another cluster](version-came-from-another-cluster.md) | fixed |
+| UP11 | [The migration stopped at a table with no family](migration-stopped-at-a-bare-table.md) | fixed |
+| AS5 | [The shipped systemd unit forbade backups to a folder](systemd-unit-forbade-backups.md) | fixed |

@@ -14,7 +14,6 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,10 +151,7 @@ final class ClusterGuard implements ServerInterceptor {
             : failure;
       }
       if (!trailers.containsKey(VERSIONS)) {
-        return mismatch(
-            "that node is too old: it runs a build from before cluster version "
-                + ClusterVersion.ROLLING_UPGRADES
-                + ". Stop every node, and start them all with a newer one (see docs/operating/upgrading.md)");
+        return complainOnce(VersionMismatchException.ofBuildWithoutVersions(peer).toStatus());
       }
       long theirs = idIn(trailers, CLUSTER);
       Status refusal = new WrongClusterException(peer, theirs, binding.id()).toStatus();

@@ -11,6 +11,7 @@ import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.VersionMismatchException;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CoordinatorIdentity;
 import io.refloat.protocol.admin.LocateReply;
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * its name.
  *
  * <p>It also takes over from one that says that it hardly runs, if this process runs well, and from
- * one that no server has found, if callers who cannot find it come here.
+ * one that no server has found, if callers who cannot find it come here. One of a build without
+ * versions is relieved at once: no server of ours can join it, and HDFS does not turn it away.
  */
 final class FailoverMonitor implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(FailoverMonitor.class);
@@ -210,6 +212,9 @@ final class FailoverMonitor implements AutoCloseable {
   }
 
   private void saw(Address active, @Nullable Throwable failure) {
+    if (VersionMismatchException.isFromBuildWithoutVersions(failure)) {
+      runner.takeOverFrom(generation);
+    }
     isAnswering = failure == null;
     hasAnswered |= isAnswering;
     refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;

@@ -7,6 +7,7 @@ import static io.refloat.protocol.data.Refusal.Reason.UNCERTAIN;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
@@ -42,6 +43,26 @@ class WriteTest {
           log.open();
           assertThat(write.join().hasRefusal()).isFalse();
           assertThat(server.valueOf(shard, "r")).isEqualTo("new");
+        });
+  }
+
+  @Test
+  void theFirstClientsFlagsForAPutInPlaceAndAPickedPutAreServed() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          for (int field : List.of(5, 6)) {
+            var put =
+                Put.newBuilder()
+                    .setFamily("f")
+                    .setQualifier(ByteString.copyFromUtf8("q"))
+                    .setValue(ByteString.copyFromUtf8("v"))
+                    .setTimestampMicros(1_000)
+                    .mergeFrom(new byte[] {(byte) (field << 3), 1});
+            Change change = bed.changes.of(shard, "r" + field, Mutation.newBuilder().setPut(put));
+
+            assertThat(server.writeLater(change).join().hasRefusal()).isFalse();
+            assertThat(server.valueOf(shard, "r" + field)).isEqualTo("v");
+          }
         });
   }
 

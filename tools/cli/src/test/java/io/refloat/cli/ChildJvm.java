@@ -11,15 +11,24 @@ public final class ChildJvm {
 
   /** Runs {@code main} on the tests' own classes, with all that it prints going to {@code log}. */
   public static Process start(Path log, Class<?> main, String... arguments) throws IOException {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xmx512m", "-cp", System.getProperty("java.class.path")));
-    command.add(main.getName());
-    command.addAll(List.of(arguments));
-    return new ProcessBuilder(command)
+    return new ProcessBuilder(command(main, arguments))
         .redirectErrorStream(true)
         .redirectOutput(log.toFile())
         .start();
+  }
+
+  public static List<String> command(Class<?> main, String... arguments) {
+    return command(main.getName(), arguments);
+  }
+
+  /** Takes a class's name, or the path of a source file. */
+  public static List<String> command(String main, String... arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx512m", "-cp", System.getProperty("java.class.path")));
+    command.add(main);
+    command.addAll(List.of(arguments));
+    return command;
   }
 
   /** Every process, of any kind, whose command line mentions {@code folder}. */

@@ -19,6 +19,7 @@ export function verdict(cluster) {
   const but = status.offline_shards === 0 ? `${serving}, but` : `${offline}, and`;
   const suspects = nodes.filter(node => node.state === 'suspect');
   if (lost > 0) return ['bad', `Storage has lost ${count(lost, 'file')}: see “refloat lost list”`];
+  if (status.reported_losses > 0) return ['bad', 'Acknowledged writes or operations are lost: see “refloat lost list”'];
   if (status.offline_shards > 0 && (recoveries.some(it => it.running) || status.servers.some(it => it.silent)))
     return ['bad', loss ? `${offline}: ${loss}` : offline];
   if (unreadable > 0) return ['bad', `${count(unreadable, 'file has', 'files have')} no copy on a live node`];

@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 
 /**
  * What a local cluster, or one machine of a larger one, keeps on disk.
@@ -119,11 +121,19 @@ record ClusterFolder(Path root) {
 
   /** Also makes the nodes' folders, whose names must outlast a power cut as their data does. */
   void writePlan(MachinePlan plan) throws IOException {
-    for (Node node : plan.nodes()) {
-      if (!Files.isSymbolicLink(data(node))) { // to a disk that need not be mounted yet
-        Files.createDirectories(data(node));
+    Map<Node, Throwable> failures =
+        DiskVisits.failures(
+            plan.nodes(),
+            node -> {
+              if (!Files.isSymbolicLink(data(node))) { // to a disk that need not be mounted yet
+                Files.createDirectories(data(node));
+              }
+              sync(home(node));
+            });
+    for (Throwable failure : failures.values()) {
+      if (!(failure instanceof TimeoutException)) { // that node is named when it is launched
+        throw new IOException(failure);
       }
-      sync(home(node));
     }
     sync(nodes());
     if (readPlan().equals(Optional.of(plan))) {

@@ -73,9 +73,14 @@ public final class LocalCluster {
     return new LocalCluster(folder);
   }
 
-  /** Kills every node that was started from {@code folder}, which may since have been deleted. */
-  public static void killStrays(Path folder) throws InterruptedException {
-    ProcessTable.kill(ProcessTable.scan(ClusterFolder.at(folder)).values());
+  /**
+   * Kills every node that was started from {@code folder}, which may since have been deleted, and
+   * returns how many there were.
+   */
+  public static int killStrays(Path folder) throws InterruptedException {
+    Collection<OsProcess> strays = ProcessTable.scan(ClusterFolder.at(folder)).values();
+    ProcessTable.kill(strays);
+    return strays.size();
   }
 
   /** The same cluster, which is given a gateway if it has none. Starts nothing. */

@@ -16,12 +16,16 @@ import java.util.stream.Collectors;
 
 /** Starts a node with the {@code refloat run} command that an operator would type. */
 record NodeLauncher(ClusterFolder folder, Site site) {
-  OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
+  /** Comes before a launch, and never returns if the node's disk hangs. */
+  void prepareDisk(Node node) throws IOException {
     Path data = folder.data(node);
     if (Files.isSymbolicLink(data) && !Files.exists(data)) {
       throw new IOException(data + " is a link to a disk that is not mounted, or is gone");
     }
     Files.createDirectories(data);
+  }
+
+  OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
     Files.createDirectories(folder.logs());
     List<String> command = refloatCommand(node);
     command.addAll(0, site.prefix(node));

@@ -8,7 +8,6 @@ import io.refloat.storage.HdfsPlugin;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The processes of one folder's nodes. Whoever launches or stops them holds the folder's lock. */
 final class NodeProcesses {
@@ -73,19 +73,23 @@ final class NodeProcesses {
       GatewayPlugin.load();
     }
     var launcher = new NodeLauncher(folder, site);
-    var failures = new ArrayList<String>();
-    for (Node node : nodes) {
+    List<Node> dead = nodes.stream().distinct().filter(node -> living(node).isEmpty()).toList();
+    Map<Node, Throwable> failures = DiskVisits.failures(dead, launcher::prepareDisk);
+    for (Node node : dead) {
       try {
-        if (living(node).isEmpty()) {
+        if (!failures.containsKey(node)) {
           requireFreePort(site.listen(node));
           byName.put(node.name(), launcher.launch(node, session));
         }
       } catch (IOException e) {
-        failures.add("cannot start %s: %s".formatted(node, e.getMessage()));
+        failures.put(node, e);
       }
     }
     if (!failures.isEmpty()) {
-      throw new IllegalStateException(String.join("; ", failures));
+      throw new IllegalStateException(
+          failures.entrySet().stream()
+              .map(it -> "cannot start %s: %s".formatted(it.getKey(), it.getValue().getMessage()))
+              .collect(Collectors.joining("; ")));
     }
   }
 

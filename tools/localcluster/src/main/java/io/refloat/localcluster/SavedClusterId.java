@@ -9,10 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A file of one line, by which a machine or a local cluster's folder remembers its cluster. */
 public record SavedClusterId(Path file) {
-  /** {@link ClusterBinding#UNKNOWN} if there is no such file yet. */
+  private static final Logger log = LoggerFactory.getLogger(SavedClusterId.class);
+
+  /** {@link ClusterBinding#UNKNOWN} if there is no such file yet, or it is damaged. */
   public long read() {
     try {
       return ClusterAddress.parseId(String.join(" ", TextLines.of(file).parseAll(line -> line)));
@@ -21,7 +25,8 @@ public record SavedClusterId(Path file) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (IllegalArgumentException e) {
-      throw new IllegalStateException(file + ": " + e.getMessage(), e);
+      log.warn("{} is damaged, so the id is learned anew: {}", file, e.getMessage());
+      return ClusterBinding.UNKNOWN;
     }
   }
 

@@ -21,6 +21,10 @@ final class CatalogMetrics {
         "1 if this member leads the catalog.",
         () -> service.isLeading() ? 1 : 0);
     metrics.gauge(
+        "refloat_catalog_members",
+        "The members of the catalog, live or not.",
+        () -> onceJoined(() -> member.roster().members().size()));
+    metrics.gauge(
         "refloat_catalog_term",
         "The Raft term, which rises with each election.",
         () -> onceJoined(() -> (double) member.term()));

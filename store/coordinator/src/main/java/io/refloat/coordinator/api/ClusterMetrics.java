@@ -76,6 +76,10 @@ public final class ClusterMetrics {
         "Operations that keep failing and cannot roll back.",
         () -> stuck);
     metrics.gauge(
+        "refloat_reported_losses",
+        "Logs that are shorter than a client or server has seen them, until that is accepted.",
+        () -> status.getReportedLosses());
+    metrics.gauge(
         "refloat_storage_full",
         "1 while writes are refused for lack of disk.",
         () -> status.getStorageFull() ? 1 : 0);

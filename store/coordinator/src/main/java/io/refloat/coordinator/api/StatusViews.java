@@ -96,6 +96,7 @@ final class StatusViews {
             .setClusterVersion(state.version().active().number())
             .setStorageFull(space.isFull())
             .setStorageDetail(space.detail())
+            .setReportedLosses(state.history().openLosses().size())
             .setGeneration(generation)
             .setShards(serving.stream().mapToInt(table -> table.shards().size()).sum())
             .setOfflineShards(availability.offlineShards())

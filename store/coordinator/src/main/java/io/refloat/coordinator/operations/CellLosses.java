@@ -24,7 +24,7 @@ final class CellLosses {
     return Refusal.when(
         !losses.isEmpty(),
         Refusal.Kind.INVALID,
-        "table '%s' would lose %s%s; confirm with --yes"
+        "table '%s' would lose %s%s; confirm with --yes, and a new --token if you gave one"
             .formatted(
                 table.name(),
                 losses.stream().limit(MOST_TOLD).collect(joining(", and ")),

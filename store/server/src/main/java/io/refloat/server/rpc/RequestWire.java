@@ -195,11 +195,15 @@ final class RequestWire {
 
   private static Mutation anyPut(Put message) {
     Mutation.Put put = put(message);
-    if (!message.hasTimestampMicros() && message.getTimestampUse() != Put.TimestampUse.EXACT) {
+    Put.TimestampUse use =
+        message.getInPlace()
+            ? Put.TimestampUse.IN_PLACE
+            : message.getPicked() ? Put.TimestampUse.PICKED : message.getTimestampUse();
+    if (!message.hasTimestampMicros() && use != Put.TimestampUse.EXACT) {
       throw new InvalidRequestException("this kind of put needs a timestamp");
     }
     long micros = message.getTimestampMicros();
-    return switch (message.getTimestampUse()) {
+    return switch (use) {
       case EXACT -> put;
       case IN_PLACE -> new Mutation.PutInPlace(put.column(), put.value(), micros);
       case IN_PLACE_OF_ANY -> new Mutation.PutInPlace(put.column(), put.value(), micros, true);

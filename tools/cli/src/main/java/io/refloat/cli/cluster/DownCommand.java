@@ -1,5 +1,6 @@
 package io.refloat.cli.cluster;
 
+import io.refloat.cli.frame.Strays;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.LocalCluster;
 import java.nio.file.Path;
@@ -15,8 +16,7 @@ final class DownCommand extends Subcommand {
   protected void run() throws Exception {
     Path folder = cluster().folder();
     if (!LocalCluster.exists(folder)) {
-      LocalCluster.killStrays(folder);
-      output().note("There is no cluster in " + folder.toAbsolutePath() + ".");
+      Strays.kill(folder, "There is no cluster in " + folder.toAbsolutePath() + ".", output());
       return;
     }
     LocalCluster local = LocalCluster.open(folder);

@@ -68,17 +68,24 @@ public final class ExportCommand extends ClientCommand {
     reading.useExportFormat();
     Admin admin = client.admin();
     String clone = "export-" + UUID.randomUUID();
-    admin.run(OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO));
-    OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken(clone);
-    var ifInterrupted = new Thread(() -> admin.submit(drop));
+    OperationRequest cloning =
+        OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO).withToken(clone);
+    OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken("drop-" + clone);
+    // The clone's request may be on its way. Once it is repeated, the drop queues behind it.
+    var ifInterrupted = new Thread(() -> List.of(cloning, drop).forEach(admin::submit));
     Runtime.getRuntime().addShutdownHook(ifInterrupted);
     long cells;
     try {
-      cells =
-          exportAll(client.table(clone), admin.shards(clone), Files.createDirectory(unfinished()));
+      admin.run(cloning);
+      try {
+        cells =
+            exportAll(
+                client.table(clone), admin.shards(clone), Files.createDirectory(unfinished()));
+      } finally {
+        admin.run(drop);
+      }
     } finally {
       Runtime.getRuntime().removeShutdownHook(ifInterrupted);
-      admin.run(drop);
     }
     publishParts();
     output().result(Map.of("cells", cells), () -> "Exported " + cells + " cell(s).");

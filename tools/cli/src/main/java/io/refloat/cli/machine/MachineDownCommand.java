@@ -1,7 +1,7 @@
 package io.refloat.cli.machine;
 
+import io.refloat.cli.frame.Strays;
 import io.refloat.localcluster.DeployedMachine;
-import io.refloat.localcluster.LocalCluster;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 
@@ -17,8 +17,7 @@ final class MachineDownCommand extends MachineSubcommand {
       machine.get().down();
       printNodes(machine.get());
     } else {
-      LocalCluster.killStrays(dir);
-      output().note("No machine has been set up in " + dir + ".");
+      Strays.kill(dir, "No machine has been set up in " + dir + ".", output());
     }
   }
 }

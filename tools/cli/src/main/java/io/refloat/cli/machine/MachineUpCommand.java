@@ -6,9 +6,9 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
 import io.refloat.cli.frame.StorageOption;
 import io.refloat.environment.RackNames;
-import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.localcluster.DeployedMachine;
+import io.refloat.localcluster.DiskVisits;
 import io.refloat.localcluster.MachinePlan;
 import io.refloat.localcluster.MachinePlan.Crew;
 import io.refloat.localcluster.Role;
@@ -18,13 +18,8 @@ import io.refloat.protocol.ClusterBinding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -180,24 +175,16 @@ final class MachineUpCommand extends MachineSubcommand {
    * Or the nodes that have no folder would start, and stay on among those of the other build. A
    * disk that hangs passes, like one that cannot be read: its node checks again for itself.
    */
-  private void requireNoOtherFormat(DeployedMachine machine) throws InterruptedException {
-    var checks = new LinkedHashMap<Path, Future<?>>();
-    for (Path data : machine.nodes().stream().map(machine::data).toList()) {
-      checks.put(
-          data,
-          CompletableFuture.runAsync(
-              () -> FolderFormat.requireNoOtherRecord(data), Thread.ofPlatform().daemon()::start));
-    }
-    long deadline = System.nanoTime() + Timeouts.DEFAULT.diskCall().toNanos();
-    for (var check : checks.entrySet()) {
-      try {
-        check.getValue().get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException _) {
-        output().note("The disk of " + check.getKey() + " does not answer.");
-      } catch (ExecutionException e) {
-        throw new IllegalStateException(Throwables.getRootCause(e).getMessage(), e);
-      }
-    }
+  private void requireNoOtherFormat(DeployedMachine machine) {
+    DiskVisits.failures(machine.nodes(), it -> FolderFormat.requireNoOtherRecord(machine.data(it)))
+        .forEach(
+            (node, failure) -> {
+              if (!(failure instanceof TimeoutException)) {
+                throw new IllegalStateException(
+                    Throwables.getRootCause(failure).getMessage(), failure);
+              }
+              output().note("The disk of " + machine.data(node) + " does not answer.");
+            });
   }
 
   private MachinePlan plan() {

@@ -56,6 +56,14 @@ class StoreCommandsTest {
   }
 
   @Test
+  void theAdviceToConfirmAnAlterationWorksWithTokens() {
+    succeed("table create advised --family m");
+
+    fail("table alter advised --family m,age=30d --token first", "a new --token");
+    succeed("table alter advised --family m,age=30d --token second --yes --purge");
+  }
+
+  @Test
   void aTableIsBackedUpVerifiedRestoredAndItsBackupDeleted(@TempDir Path where) throws IOException {
     succeed("table create precious --family f");
     succeed("put precious row f:q kept");

@@ -2,6 +2,7 @@ package io.refloat.cli.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.refloat.cli.ChildJvm;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +40,45 @@ class MachineCommandsTest {
   void stopWhateverIsLeft() throws InterruptedException {
     LocalCluster.killStrays(folder.resolve(STORE));
     LocalCluster.killStrays(folder.resolve(CONTROL));
+  }
+
+  /** A FUSE mount that nobody serves, which only the command and its nodes can see. */
+  @Test
+  void aMountThatNeverAnswersKeepsOnlyItsOwnNodeDown() throws Exception {
+    Path disk = Files.createDirectories(folder.resolve("disk/refloat"));
+    Path home = Files.createDirectories(folder.resolve(STORE + "/nodes/" + STORE + "-file-node-1"));
+    Files.createSymbolicLink(home.resolve("data"), disk);
+    String mount =
+        "exec 3<>/dev/fuse && mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung \"$0\" && exec \"$@\"";
+    var command =
+        new ArrayList<>(
+            List.of("unshare", "-m", "sh", "-c", mount, folder.resolve("disk").toString()));
+    assumeTrue(new ProcessBuilder(command).start().waitFor() == 0, "this user may mount");
+    command.addAll(ChildJvm.command(Main.class, up(STORE, "--file-nodes 2").split(" ", -1)));
+    Path log = folder.resolve("starter.log");
+
+    Process starter = new ProcessBuilder(command).redirectError(log.toFile()).start();
+    try {
+      assertThat(starter.waitFor(Duration.ofMinutes(1))).as("it has ended").isTrue();
+    } finally {
+      starter.destroyForcibly();
+    }
+
+    assertThat(log).content().contains("cannot start " + STORE + "-file-node-1");
+    assertThat(status(STORE).findValuesAsText("state")).containsExactly("dead", "running");
+  }
+
+  @Test
+  void clusterDownLeavesAMachineAloneAndStraysAreNotKilledInSilence() throws IOException {
+    succeed(up(STORE, "--file-nodes 1"));
+
+    Invocation mistaken = refloat("cluster down --cluster " + folder.resolve(STORE));
+
+    assertThat(status(STORE).findValuesAsText("state")).containsOnly("running");
+    assertThat(mistaken.exitCode()).isOne();
+    assertThat(mistaken.err()).contains("machine down");
+    Files.delete(folder.resolve(STORE + "/machine.json"));
+    assertThat(succeed("machine down --json" + dirOf(STORE)).json().get("killed").asInt()).isOne();
   }
 
   @Test

@@ -200,7 +200,7 @@ final class LeaderFinder {
     }
     racks.put(member, reply.getRack());
     var active = new ClusterVersion(reply.getFormat());
-    if (reply.getFormat() != 0 && !network.version().learn(active)) {
+    if (reply.getFormat() != 0 && !network.version().supported().contains(active)) {
       // Servers and coordinators have no folder that would stop them from writing ours into it.
       cannotJoin.put(member, network.version().supported().mismatch("this process", active));
       doubt(member);
@@ -210,6 +210,9 @@ final class LeaderFinder {
     if (serves && !acceptsCatalog(member, reply.getCatalog())) {
       doubt(member);
       return;
+    }
+    if (catalog != CatalogClient.ANY_CATALOG && catalog == reply.getCatalog()) {
+      network.version().learn(active);
     }
     // A deposed leader may not know it yet, and is believed only for want of a better.
     if (reply.getTerm() < term && leader != null) {
