@@ -6,6 +6,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
@@ -312,3 +313,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP7 | [A server took its version from another cluster](version-came-from-another-cluster.md) | fixed |
 | UP11 | [The migration stopped at a table with no family](migration-stopped-at-a-bare-table.md) | fixed |
 | AS5 | [The shipped systemd unit forbade backups to a folder](systemd-unit-forbade-backups.md) | fixed |
+| PC3 | [The undo of a range delete went by limits that had come and gone](undo-went-by-limits-that-had-ended.md) | fixed |
+| SN10 | [A bulk load kept two cells without a timestamp in one column](load-kept-two-cells-without-a-timestamp.md) | fixed |
+| PC9 | [One row that was stamped ahead put a whole load ahead](load-took-the-floor-of-its-shard.md) | fixed |
+| RC5 | [Expiry was late though the whole cluster had never been off](surviving-clocks-could-not-vouch.md) | fixed |
+| BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |

@@ -17,3 +17,5 @@ The coordinator judged the load by the schema with which it began. The server ma
 A file is written by the load's schema, which the server fetches anyway. That also lets a load use a family that has only just been added. Refusing until the server has heard would have worked too, but makes the load wait. The fix costs nothing.
 
 Test: `ChangedLimitsTest.aLoadGoesByARaiseOfWhichItsServerHasNotHeard`, seen to fail without the fix.
+
+PC8's program holds up the second round of a raise. There is now only one, so a copy of it holds up that one.

@@ -4,7 +4,6 @@ None of these has passed CI. Apply one with `git apply --3way`, finish it, and d
 
 | patch | for | state |
 |---|---|---|
-| [limits](limits.patch) | PC3, and the timestamps of loads | Written, and not known to be finished |
 | [ranges](ranges.patch) | SN1, SN2, SN9 | The wait for a compaction passes its test. The paged open does not compile |
 | [known](known.patch) | Expected failures for about 35 open bugs | Not known to have run |
 | [oldlogs](oldlogs.patch) | Tests of K34's undone move, CL17 and N6 | They fail, and are not marked. CL6's never failed, so drop it |

@@ -13,7 +13,16 @@ public record InheritedSteps(List<Skip> all) {
   public static final InheritedSteps NONE = new InheritedSteps(List.of());
 
   /** The timestamps that one step passed over. */
-  public record Skip(long fromMicros, long toMicros) {}
+  public record Skip(long fromMicros, long toMicros) {
+    /**
+     * What the other leaves to be made up for. One that ends earlier also stops counting earlier.
+     */
+    Skip without(Skip other) {
+      return other.toMicros >= toMicros
+          ? new Skip(fromMicros, Math.min(toMicros, other.fromMicros))
+          : this;
+    }
+  }
 
   public InheritedSteps {
     all = List.copyOf(all);
@@ -35,18 +44,29 @@ public record InheritedSteps(List<Skip> all) {
   public InheritedSteps carried(ClusterInstant there, ClusterInstant here) {
     // A backup cannot come from the future, so steps that led there are taken back.
     TimeSteps steps = there.steps().after(Math.min(here.micros() - there.micros(), 0));
-    long running = there.micros() - there.steps().shiftMicros();
+    var skips = new ArrayList<>(skipsOf(steps, there, here.steps().former()));
+    skips.addAll(all);
+    for (Skip own : skipsOf(here.steps(), here, steps.former())) {
+      skips.replaceAll(it -> it.without(own));
+    }
+    skips.removeIf(it -> it.toMicros() <= it.fromMicros());
+    return new InheritedSteps(skips);
+  }
+
+  /** The latest first. */
+  private static List<Skip> skipsOf(
+      TimeSteps steps, ClusterInstant at, List<TimeSteps.Line> except) {
+    long running = at.micros() - at.steps().shiftMicros();
     var skips = new ArrayList<Skip>();
     long next = steps.shiftMicros();
     for (int i = steps.former().size() - 1; i >= 0; i--) {
       TimeSteps.Line line = steps.former().get(i);
-      if (!here.steps().former().contains(line)) {
+      if (!except.contains(line)) {
         long left = Math.min(line.leftMicros(), running);
         skips.add(new Skip(left + line.shiftMicros(), left + next));
       }
       next = line.shiftMicros();
     }
-    skips.addAll(all);
-    return new InheritedSteps(skips);
+    return skips;
   }
 }

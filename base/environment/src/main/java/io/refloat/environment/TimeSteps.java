@@ -42,6 +42,10 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
    */
   public record Line(long shiftMicros, long leftMicros) {
     public static final long NOT_LEFT = Long.MAX_VALUE;
+
+    boolean mayHaveEndedBy(long micros) {
+      return leftMicros == NOT_LEFT || leftMicros + shiftMicros <= micros;
+    }
   }
 
   public TimeSteps {
@@ -85,6 +89,17 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
                 Math.max(line.shiftMicros(), LOWEST_SHIFT + gain) - gain,
                 Math.min(line.leftMicros(), Line.NOT_LEFT - gain) + gain));
     return new TimeSteps(count + 1, shiftMicros, lines);
+  }
+
+  /** Without the steps that began after the cluster's time was {@code micros}. */
+  public TimeSteps begunBy(long micros) {
+    int kept = 0;
+    while (kept < former.size() && former.get(kept).mayHaveEndedBy(micros)) {
+      kept++;
+    }
+    return kept == former.size()
+        ? this
+        : new TimeSteps(count, former.get(kept).shiftMicros(), former.subList(0, kept));
   }
 
   /** That of the lowest line. Whatever lowers it makes every cell younger by at least as much. */

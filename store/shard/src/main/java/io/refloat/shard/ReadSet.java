@@ -70,7 +70,7 @@ record ReadSet(
           newest,
           selected,
           picked(change, expiry, scope),
-          rowFloor(change, expiry, lead, scope));
+          rowFloor(change.row(), expiry, lead, scope));
     }
 
     /**
@@ -95,7 +95,7 @@ record ReadSet(
                   newest,
                   row.cells(),
                   picked(change, expiry, scope),
-                  rowFloor(change, expiry, lead, scope));
+                  rowFloor(change.row(), expiry, lead, scope));
           return new Early(read, selection, row.more(), Set.of());
         }
         scope.dropResult();
@@ -106,14 +106,14 @@ record ReadSet(
     }
 
     /** Versions that clients stamped count too: the shard's floor would have been above them. */
-    private long rowFloor(Change change, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
+    long rowFloor(byte[] key, Expiry expiry, @Nullable Lead lead, ReadScope scope) {
       if (lead == null) {
         return NOT_SEARCHED;
       }
       var ahead =
           new Selection(List.of(), List.of(), 1, lead.fromMicros(), lead.throughMicros() + 1, 0);
       var plan = new ReadPlan(ahead, expiry);
-      ResultRow row = contents.row(through, change.row(), () -> plan, MAX_BYTES_READ, scope);
+      ResultRow row = contents.row(through, key, () -> plan, MAX_BYTES_READ, scope);
       return row.more()
           ? lead.throughMicros()
           : row.cells().stream()

@@ -14,6 +14,7 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultRow;
@@ -209,9 +210,20 @@ public final class Shard {
     horizons.watchTime();
   }
 
-  /** For the cells of a bulk load that have none: the time, or above every one picked so far. */
-  public long timestampForLoad() {
-    return writes.timestampAboveAllPicked();
+  /** For the cells of a bulk load that have none. */
+  public LoadTimestamp timestampForLoad() {
+    return writes.timestampForLoad();
+  }
+
+  /** That of one row, which is above every one that had been picked for it. May read the row. */
+  public long timestampForLoad(LoadTimestamp picked, byte[] row) {
+    if (!picked.dependsOnRow()) {
+      return picked.micros();
+    }
+    var lead = new TimestampPicker.Lead(picked.micros(), picked.floorMicros());
+    var reader = new ReadSet.Reader(contents, inFlight::durableThrough);
+    long floor = unhurried(scope -> reader.rowFloor(row, horizons.expiry(), lead, scope));
+    return floor < picked.micros() ? picked.micros() : host.schema().nextAbove(floor);
   }
 
   /** Where it would best be split for its size. Reads some blocks of each file's index. */

@@ -2,6 +2,8 @@ package io.refloat.shard;
 
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.shard.model.Change;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Schema;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -98,6 +100,14 @@ final class TimestampPicker {
     }
     highest = next.micros() > floor ? next : highest;
     return next.micros();
+  }
+
+  LoadTimestamp pickForLoad(KeyRange rows, Schema schema, long nowMicros) {
+    long floor = history.pickedTimestamp();
+    return new LoadTimestamp(
+        rows,
+        isFloorAheadOf(nowMicros) ? nowMicros : Math.max(nowMicros, schema.nextAbove(floor)),
+        floor);
   }
 
   private boolean isFloorAheadOf(long nowMicros) {

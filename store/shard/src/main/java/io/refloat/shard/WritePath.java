@@ -18,6 +18,7 @@ import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -388,10 +389,10 @@ final class WritePath {
     }
   }
 
-  long timestampAboveAllPicked() {
+  LoadTimestamp timestampForLoad() {
     lock.lock();
     try {
-      return Math.max(host.stampMicros(), history.pickedTimestamp() + 1);
+      return timestamps.pickForLoad(range, host.schema(), host.stampMicros());
     } finally {
       lock.unlock();
     }

@@ -24,7 +24,7 @@ class StoredFormatsTest {
     "CATALOG_COMMAND,    9, 0f10f5b9",
     "CATALOG_SNAPSHOT,   9, 0741d8cd",
     "PROCEDURE_LOG,      9, 69901d99",
-    "PROCEDURE_SNAPSHOT, 9, c4104373",
+    "PROCEDURE_SNAPSHOT, 9, 71873462",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -6,18 +6,22 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.LoadStamps;
 import io.refloat.coordinator.state.StagedLoad;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.bulkload.LoadStamp;
 import io.refloat.protocol.bulkload.RecordStagedFileReply;
 import io.refloat.protocol.bulkload.RecordStagedFileRequest;
 import io.refloat.protocol.bulkload.RenewLoadReply;
 import io.refloat.protocol.bulkload.RenewLoadRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,7 +53,24 @@ public final class StagingService {
     return RenewLoadReply.newBuilder()
         .setFolderEpoch(load.folder().value())
         .setSchema(StateWire.schema(load.schema()))
+        .addAllStamps(
+            request.hasProposed() ? settle(transaction, load, request.getProposed()) : List.of())
         .build();
+  }
+
+  /** Returns the stamps that count for the rows of a proposed one. */
+  private static List<LoadStamp> settle(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      StagedLoad load,
+      LoadStamp proposal) {
+    LoadStamps.Stamp proposed = StateWire.stamp(proposal);
+    LoadStamps stamps = load.stamps();
+    if (!ClusterVersion.V9.isAfter(transaction.state().version().active())
+        && !stamps.cover(proposed.rows())) {
+      transaction.change(new ClusterChange.LoadStamped(load.id(), proposed));
+      stamps = stamps.plus(proposed);
+    }
+    return stamps.within(proposed.rows()).stream().map(StateWire::stamp).toList();
   }
 
   /** A file that is refused is left to the sweep. */

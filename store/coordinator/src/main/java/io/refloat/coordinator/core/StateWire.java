@@ -6,6 +6,8 @@ import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.FormerLimitsDescriptor;
+import io.refloat.coordinator.state.LoadStamps;
+import io.refloat.coordinator.state.ReturnedRowsDescriptor;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ServerState;
@@ -15,11 +17,13 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.protocol.TimeWire;
+import io.refloat.protocol.bulkload.LoadStamp;
 import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.FormerLimits;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
@@ -52,6 +56,18 @@ public final class StateWire {
         file.getPath(), file.getBytes(), range(file.getRange()), locator(file.getLocator()));
   }
 
+  public static LoadStamps.Stamp stamp(LoadStamp stamp) {
+    return new LoadStamps.Stamp(range(stamp.getRows()), stamp.getMicros(), stamp.getFloorMicros());
+  }
+
+  public static LoadStamp stamp(LoadStamps.Stamp stamp) {
+    return LoadStamp.newBuilder()
+        .setRows(range(stamp.rows()))
+        .setMicros(stamp.micros())
+        .setFloorMicros(stamp.floorMicros())
+        .build();
+  }
+
   /** One of absurd size is not kept, which costs only a lookup. */
   public static Locator locator(ByteString bytes) {
     return bytes.size() > MAX_LOCATOR_BYTES ? Locator.NONE : Locator.fromBytes(bytes.toByteArray());
@@ -74,13 +90,14 @@ public final class StateWire {
               .setName(family.name())
               .setMaxVersions(family.maxVersions())
               .setMaxAgeMicros(family.maxAgeMicros());
-      for (FormerLimitsDescriptor limits : family.former()) {
+      added.addAllFormer(encode(family.former()));
+      for (ReturnedRowsDescriptor returned : family.returned()) {
         added
-            .addFormerBuilder()
-            .setVersion(limits.version())
-            .setMaxVersions(limits.maxVersions())
-            .setMaxAgeMicros(limits.maxAgeMicros())
-            .setEndedMicros(limits.endedMicros());
+            .addReturnedBuilder()
+            .setRows(range(returned.rows()))
+            .addAllFormer(encode(returned.former()))
+            .setLeftEpoch(returned.leftEpoch())
+            .setReturnedEpoch(returned.returnedEpoch());
       }
     }
     return message.build();
@@ -98,22 +115,48 @@ public final class StateWire {
   }
 
   private static FamilyDescriptor family(FamilySchema message) {
-    List<FormerLimitsDescriptor> former =
-        message.getFormerList().stream()
+    List<ReturnedRowsDescriptor> returned =
+        message.getReturnedList().stream()
             .map(
                 it ->
-                    new FormerLimitsDescriptor(
-                        it.getVersion(),
-                        it.getMaxVersions(),
-                        it.getMaxAgeMicros(),
-                        it.getEndedMicros()))
+                    new ReturnedRowsDescriptor(
+                        range(it.getRows()),
+                        decode(it.getFormerList()),
+                        it.getLeftEpoch(),
+                        it.getReturnedEpoch()))
             .toList();
     return new FamilyDescriptor(
         message.getId(),
         message.getName(),
         message.getMaxVersions(),
         message.getMaxAgeMicros(),
-        former);
+        decode(message.getFormerList()),
+        returned);
+  }
+
+  private static List<FormerLimits> encode(List<FormerLimitsDescriptor> former) {
+    return former.stream()
+        .map(
+            it ->
+                FormerLimits.newBuilder()
+                    .setVersion(it.version())
+                    .setMaxVersions(it.maxVersions())
+                    .setMaxAgeMicros(it.maxAgeMicros())
+                    .setEndedMicros(it.endedMicros())
+                    .build())
+        .toList();
+  }
+
+  private static List<FormerLimitsDescriptor> decode(List<FormerLimits> former) {
+    return former.stream()
+        .map(
+            it ->
+                new FormerLimitsDescriptor(
+                    it.getVersion(),
+                    it.getMaxVersions(),
+                    it.getMaxAgeMicros(),
+                    it.getEndedMicros()))
+        .toList();
   }
 
   public static ManifestPlace place(CheckpointRef.Place place) {

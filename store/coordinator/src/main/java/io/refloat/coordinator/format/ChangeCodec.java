@@ -30,6 +30,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
                 out.number(1).list(paths, StateEncoder::text);
             case ClusterChange.GarbageDeleted(var paths) ->
                 out.number(2).list(paths, StateEncoder::text);
+            case ClusterChange.TimeRecorded(var time) when !time.anchors().isEmpty() ->
+                out.number(AnchorCodec.CHANGE).time(time).list(time.anchors(), AnchorCodec::write);
             case ClusterChange.TimeRecorded(var time) -> out.number(3).time(time);
             case ClusterChange.HistoryRecorded(var news) ->
                 out.number(140).bytes(HistoryCodec.encode(news));
@@ -56,6 +58,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 1 -> new ClusterChange.GarbageFound(in.list(StateDecoder::text));
       case 2 -> new ClusterChange.GarbageDeleted(in.list(StateDecoder::text));
       case 3 -> new ClusterChange.TimeRecorded(in.time());
+      case AnchorCodec.CHANGE ->
+          new ClusterChange.TimeRecorded(in.time().with(in.list(AnchorCodec::read)));
       case 150 -> new ClusterChange.VersionRecorded(in.version());
       case 20 ->
           new ClusterChange.ServerJoined(

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.format;
 
+import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.CheckpointRef;
@@ -26,6 +27,7 @@ import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.Locator;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,13 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 14;
+  private static final int VERSION = 15;
+
+  /**
+   * Written until the cluster is at version 9. Its schemas are fields by position, with no returned
+   * rows.
+   */
+  private static final int BEFORE_V9 = 14;
 
   /** Written until the cluster is at version 8. Its tables have inherited no steps of the time. */
   private static final int BEFORE_V8 = 13;
@@ -79,8 +87,11 @@ final class ClusterImageFormat {
         .number(last.shard())
         .number(last.epoch())
         .number(last.incarnation())
-        .time(image.time())
-        .version(image.version())
+        .time(image.time());
+    if (version > BEFORE_V9) {
+      out.list(image.time().anchors(), AnchorCodec::write);
+    }
+    out.version(image.version())
         .list(image.servers(), ClusterImageFormat::writeServer)
         .list(image.recoveries(), ClusterImageFormat::writeRecovery)
         .bytes(HistoryCodec.encode(image.history().withDetectionsOf(image.recoveries())))
@@ -110,7 +121,10 @@ final class ClusterImageFormat {
     if (ClusterVersion.V7.isAfter(active)) {
       return BEFORE_V7;
     }
-    return ClusterVersion.V8.isAfter(active) ? BEFORE_V8 : VERSION;
+    if (ClusterVersion.V8.isAfter(active)) {
+      return BEFORE_V8;
+    }
+    return ClusterVersion.V9.isAfter(active) ? BEFORE_V9 : VERSION;
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -120,7 +134,7 @@ final class ClusterImageFormat {
     }
 
     var counters = new IdCounters(in.number(), in.number(), in.number(), in.number());
-    TimeRecord time = in.time();
+    TimeRecord time = in.time().with(version > BEFORE_V9 ? in.list(AnchorCodec::read) : List.of());
     VersionRecord clusterVersion =
         version > WITHOUT_GRANULARITY ? in.version() : VersionRecord.NONE;
     List<ServerState> servers = in.list(ClusterImageFormat::readServer);
@@ -226,7 +240,18 @@ final class ClusterImageFormat {
   }
 
   private static void writeTable(StateEncoder out, TableState.Head table, int version) {
-    TableDescriptor schema = table.schema();
+    if (version > BEFORE_V9) {
+      out.bytes(StateWire.schema(table.schema()).toByteArray());
+    } else {
+      writeSchemaByPosition(out, table.schema(), version);
+    }
+    out.number(table.spreadVersion())
+        .choice(table.stage(), TABLE_STAGES)
+        .number(table.mapVersion())
+        .number(table.firstShards());
+  }
+
+  private static void writeSchemaByPosition(StateEncoder out, TableDescriptor schema, int version) {
     out.table(schema.table())
         .text(schema.name())
         .number(schema.version())
@@ -237,27 +262,28 @@ final class ClusterImageFormat {
       out.list(
           schema.inherited().all(), (_, it) -> out.number(it.fromMicros()).number(it.toMicros()));
     }
-    out.number(table.spreadVersion())
-        .choice(table.stage(), TABLE_STAGES)
-        .number(table.mapVersion())
-        .number(table.firstShards());
   }
 
   private static TableState.Head readTable(StateDecoder in, long version) {
-    var schema =
-        new TableDescriptor(
-            in.table(),
-            in.text(),
-            in.number(),
-            in.list(StateDecoder::family),
-            in.integer(),
-            in.granularity(version > WITHOUT_GRANULARITY),
-            version > BEFORE_V8
-                ? new InheritedSteps(
-                    in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
-                : InheritedSteps.NONE);
+    TableDescriptor schema =
+        version > BEFORE_V9
+            ? StateWire.schema(in.message(TableSchema.parser()))
+            : readSchemaByPosition(in, version);
     return new TableState.Head(
         schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
+  }
+
+  private static TableDescriptor readSchemaByPosition(StateDecoder in, long version) {
+    return new TableDescriptor(
+        in.table(),
+        in.text(),
+        in.number(),
+        in.list(StateDecoder::family),
+        in.integer(),
+        in.granularity(version > WITHOUT_GRANULARITY),
+        version > BEFORE_V8
+            ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
+            : InheritedSteps.NONE);
   }
 
   private static void writeShard(StateEncoder out, ShardState shard) {

@@ -7,6 +7,7 @@ import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.StageFiles;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.LoadStamps;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.StagedLoad;
 import io.refloat.coordinator.state.TableId;
@@ -36,6 +37,7 @@ final class LoadCodec {
             .setRenewedMillis(load.renewed().toMillis())
             .setPercent(load.percent())
             .setSealed(load.sealed());
+    load.stamps().all().forEach(it -> stored.addStamps(StateWire.stamp(it)));
     out.messageInParts(
         Iterables.concat(
             List.of(stored.build()),
@@ -59,6 +61,7 @@ final class LoadCodec {
         Duration.ofMillis(stored.getRenewedMillis()),
         stored.getPercent(),
         stored.getSealed(),
+        new LoadStamps(stored.getStampsList().stream().map(StateWire::stamp).toList()),
         files);
   }
 
@@ -71,6 +74,7 @@ final class LoadCodec {
           stored.getRenewedBuilder().setClockMillis(clock.toMillis()).setPercent(percent);
       case ClusterChange.FileStaged(_, var file) -> stored.setStaged(encode(file));
       case ClusterChange.LoadSealed(_, var files) -> stored.getSealedBuilder().addAllFiles(files);
+      case ClusterChange.LoadStamped(_, var stamp) -> stored.setStamped(StateWire.stamp(stamp));
       case ClusterChange.LoadAttached _ -> stored.setAttached(true);
       case ClusterChange.LoadDiscarded _ -> stored.setDiscarded(true);
     }
@@ -94,6 +98,7 @@ final class LoadCodec {
       case STAGED -> new ClusterChange.FileStaged(id, StateWire.file(stored.getStaged()));
       case SEALED ->
           new ClusterChange.LoadSealed(id, List.copyOf(stored.getSealed().getFilesList()));
+      case STAMPED -> new ClusterChange.LoadStamped(id, StateWire.stamp(stored.getStamped()));
       case ATTACHED -> new ClusterChange.LoadAttached(id);
       case DISCARDED -> new ClusterChange.LoadDiscarded(id);
       case KIND_NOT_SET -> throw StateDecoder.unknown("change of a bulk load", 0);

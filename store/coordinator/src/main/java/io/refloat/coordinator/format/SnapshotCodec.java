@@ -85,6 +85,7 @@ public final class SnapshotCodec {
       case ClusterChange.SnapshotDamaged(_, var files) ->
           stored.getDamagedBuilder().addAllPaths(files);
       case ClusterChange.SnapshotKept(_, long micros) -> stored.setExpiresMicros(micros);
+      case ClusterChange.SnapshotSpared _ -> stored.setSpared(true);
       case ClusterChange.SnapshotDeleted _ -> stored.setDeleted(true);
       case ClusterChange.SnapshotCloned(_, var table, var age) ->
           age.ifPresent(stored.getClonedBuilder().setTable(table)::setMaxAgeMicros);
@@ -163,6 +164,7 @@ public final class SnapshotCodec {
       case DAMAGED ->
           new ClusterChange.SnapshotDamaged(name, List.copyOf(stored.getDamaged().getPathsList()));
       case EXPIRES_MICROS -> new ClusterChange.SnapshotKept(name, stored.getExpiresMicros());
+      case SPARED -> new ClusterChange.SnapshotSpared(name);
       case DELETED -> new ClusterChange.SnapshotDeleted(name);
       case CLONED ->
           new ClusterChange.SnapshotCloned(

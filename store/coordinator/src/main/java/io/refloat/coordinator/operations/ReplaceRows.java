@@ -3,6 +3,7 @@ package io.refloat.coordinator.operations;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.ReturningRows;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
@@ -120,6 +121,9 @@ public record ReplaceRows(
     }
     if (keepsTable(step.state())) {
       old.ifPresent(it -> step.change(new ClusterChange.RowsCleared(it.id(), range)));
+      sourceIn(step.state())
+          .filter(it -> new ReturningRows(step.state(), it).needOwnLimits())
+          .ifPresent(_ -> step.change(new ClusterChange.SnapshotSpared(snapshot)));
     }
     if (!snapshot.isEmpty()) {
       step.change(new ClusterChange.SnapshotRestored(snapshot, options.maxAgeMicros()));
@@ -159,11 +163,20 @@ public record ReplaceRows(
     }
     TableId origin = source.head().schema().table();
     return Refusal.when(
-        options.maxAgeMicros().isPresent()
-            || state.tableNamed(source.table()).filter(it -> it.id().equals(origin)).isEmpty(),
-        Refusal.Kind.INVALID,
-        "snapshot '%s' has only a range of rows, which fits only the very table that it came from, with its present limits; clone it instead"
-            .formatted(snapshot));
+            options.maxAgeMicros().isPresent()
+                || state.tableNamed(source.table()).filter(it -> it.id().equals(origin)).isEmpty(),
+            Refusal.Kind.INVALID,
+            "snapshot '%s' has only a range of rows, which fits only the very table that it came from, with its present limits; clone it instead"
+                .formatted(snapshot))
+        .or(() -> new ReturningRows(state, source).misfit().flatMap(this::wouldLoseCells));
+  }
+
+  private Optional<Refusal> wouldLoseCells(String why) {
+    return Optional.of(
+        new Refusal(
+            Refusal.Kind.INVALID,
+            "not all cells of snapshot '%s' can return, since %s; clone it instead"
+                .formatted(snapshot, why)));
   }
 
   private SnapshotOrigin origin() {

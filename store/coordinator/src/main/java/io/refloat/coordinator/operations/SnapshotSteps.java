@@ -33,7 +33,8 @@ record SnapshotSteps(Step<ClusterState, ClusterChange, Effect> step, String name
   Step<ClusterState, ClusterChange, Effect> begin(
       TableState table, RowKeyRange range, SnapshotOrigin origin) {
     TimeRecord time = step.state().time();
-    var now = new ClusterInstant(time.runningMicros() + time.steps().shiftMicros(), time.steps());
+    ClusterInstant now =
+        step.state().presentTime().orElse(new ClusterInstant(time.micros(), time.steps()));
     return step.change(
         new ClusterChange.SnapshotBegun(
             new SnapshotHead(

@@ -151,6 +151,11 @@ public sealed interface ClusterChange {
    */
   record SnapshotRestored(String snapshot, Optional<Long> maxAgeMicros) implements OfSnapshot {}
 
+  /**
+   * Gives the rows of a snapshot of a range their own former limits, while their shards are closed.
+   */
+  record SnapshotSpared(String snapshot) implements OfSnapshot {}
+
   record ShardWanted(ShardId shard, TargetState goal) implements OfShards {}
 
   /** Gives closed shards to a server, each with a new epoch. */
@@ -221,6 +226,8 @@ public sealed interface ClusterChange {
   record LoadRenewed(long load, Duration clock, int percent) implements OfLoad {}
 
   record FileStaged(long load, SortedFileRef file) implements OfLoad {}
+
+  record LoadStamped(long load, LoadStamps.Stamp stamp) implements OfLoad {}
 
   /** Keeps the files with these numbers, in this order, and takes no more. */
   record LoadSealed(long load, List<Long> files) implements OfLoad {}

@@ -2,8 +2,8 @@ package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.InheritedSteps;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -12,9 +12,24 @@ import java.util.stream.Stream;
  * @param id never used again within its table, so that a dropped family's cells stay gone
  * @param maxAgeMicros 0 keeps cells for ever
  * @param former the limits that were raised and still matter, oldest first
+ * @param returned rows that have other former limits. The last that has a row counts
  */
 public record FamilyDescriptor(
-    int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimitsDescriptor> former) {
+    int id,
+    String name,
+    int maxVersions,
+    long maxAgeMicros,
+    List<FormerLimitsDescriptor> former,
+    List<ReturnedRowsDescriptor> returned) {
+  public FamilyDescriptor(
+      int id,
+      String name,
+      int maxVersions,
+      long maxAgeMicros,
+      List<FormerLimitsDescriptor> former) {
+    this(id, name, maxVersions, maxAgeMicros, former, List.of());
+  }
+
   /** A family as an operator asks for it, before it has an id. */
   public static FamilyDescriptor wanted(String name, int maxVersions, long maxAgeMicros) {
     return new FamilyDescriptor(0, name, maxVersions, maxAgeMicros, List.of());
@@ -28,13 +43,14 @@ public record FamilyDescriptor(
   FamilyDescriptor withLimitsOf(FamilyDescriptor wanted) {
     boolean ageRaised =
         maxAgeMicros != 0 && (wanted.maxAgeMicros == 0 || wanted.maxAgeMicros > maxAgeMicros);
-    List<FormerLimitsDescriptor> all = new ArrayList<>(former);
-    if (ageRaised || wanted.maxVersions > maxVersions) {
-      int version = former.isEmpty() ? 0 : former.getLast().version() + 1;
-      all.add(new FormerLimitsDescriptor(version, maxVersions, ageRaised ? maxAgeMicros : 0, 0));
+    var next =
+        new FamilyDescriptor(id, name, wanted.maxVersions, wanted.maxAgeMicros, former, returned);
+    if (!ageRaised && wanted.maxVersions <= maxVersions) {
+      return next;
     }
-    return new FamilyDescriptor(
-        id, name, wanted.maxVersions, wanted.maxAgeMicros, stillNeeded(all));
+    int version = former.isEmpty() ? 0 : former.getLast().version() + 1;
+    var raised = new FormerLimitsDescriptor(version, maxVersions, ageRaised ? maxAgeMicros : 0, 0);
+    return next.withEachHistory(all -> Stream.concat(all, Stream.of(raised)));
   }
 
   /** Its limit on age, and one that is still being raised. */
@@ -51,9 +67,28 @@ public record FamilyDescriptor(
   }
 
   FamilyDescriptor withLimitsEndedAt(ClusterInstant moment, InheritedSteps inherited) {
-    List<FormerLimitsDescriptor> ended =
-        former.stream().map(limits -> limits.endedAt(moment, inherited)).toList();
-    return new FamilyDescriptor(id, name, maxVersions, maxAgeMicros, stillNeeded(ended));
+    return withEachHistory(all -> all.map(limits -> limits.endedAt(moment, inherited)));
+  }
+
+  private FamilyDescriptor withEachHistory(UnaryOperator<Stream<FormerLimitsDescriptor>> change) {
+    UnaryOperator<List<FormerLimitsDescriptor>> changed =
+        all -> stillNeeded(change.apply(all.stream()).toList());
+    return new FamilyDescriptor(
+        id,
+        name,
+        maxVersions,
+        maxAgeMicros,
+        changed.apply(former),
+        returned.stream().map(it -> it.withFormer(changed.apply(it.former()))).toList());
+  }
+
+  /** Whether the same cells are hidden by former limits as in an earlier state of the family. */
+  public boolean hasHistoryOf(FamilyDescriptor earlier) {
+    return former.equals(earlier.former) && returned.equals(earlier.returned);
+  }
+
+  FamilyDescriptor withReturned(List<ReturnedRowsDescriptor> rows) {
+    return new FamilyDescriptor(id, name, maxVersions, maxAgeMicros, former, List.copyOf(rows));
   }
 
   /** So a family that is altered back and forth for years does not grow. */

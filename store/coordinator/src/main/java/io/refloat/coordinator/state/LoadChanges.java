@@ -14,10 +14,18 @@ record LoadChanges(ClusterState state, Map<Long, StagedLoad> loads) {
       case ClusterChange.LoadBegun(long id, var table, var clock) ->
           put(
               new StagedLoad(
-                  id, state.table(table).schema(), state.nextEpoch(), clock, 0, false, List.of()));
+                  id,
+                  state.table(table).schema(),
+                  state.nextEpoch(),
+                  clock,
+                  0,
+                  false,
+                  LoadStamps.NONE,
+                  List.of()));
       case ClusterChange.LoadRenewed(long id, var clock, int percent) ->
           put(take(id).renewedAt(clock, percent));
       case ClusterChange.FileStaged(long id, var file) -> put(take(id).plus(file));
+      case ClusterChange.LoadStamped(long id, var stamp) -> put(take(id).plus(stamp));
       case ClusterChange.LoadSealed(long id, var files) -> put(seal(take(id), files));
       case ClusterChange.LoadAttached(long id) -> attach(take(id));
       case ClusterChange.LoadDiscarded(long id) ->

@@ -20,6 +20,7 @@ record SnapshotChanges(ClusterState state) {
           all.put(all.get(name).givingUp(files));
       case ClusterChange.SnapshotKept(var name, long micros) ->
           all.put(all.get(name).expiringAt(micros));
+      case ClusterChange.SnapshotSpared(var name) -> spare(all.get(name));
       case ClusterChange.SnapshotDeleted(var name) -> delete(all.get(name));
       case ClusterChange.SnapshotCloned(var name, var table, var age) ->
           addTable(all.get(name), table, age, TableState.Stage.CREATING);
@@ -80,6 +81,13 @@ record SnapshotChanges(ClusterState state) {
         .tableNamed(snapshot.table())
         .ifPresent(old -> new TableChanges(state).apply(new ClusterChange.TableRemoved(old.id())));
     addTable(snapshot, snapshot.table(), maxAgeMicros, TableState.Stage.SERVING);
+  }
+
+  /** The schema need not be spread: it differs only for closed shards, and each open brings it. */
+  private void spare(Snapshot snapshot) {
+    TableState table = state.table(snapshot.head().schema().table());
+    state.alter(table, new ReturningRows(state, snapshot).schema());
+    table.spread();
   }
 
   private void putBack(Snapshot snapshot, TableState table) {

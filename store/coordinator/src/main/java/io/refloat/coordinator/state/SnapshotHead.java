@@ -1,7 +1,6 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.List;
@@ -44,14 +43,9 @@ public record SnapshotHead(
   /** That of a backup, as a cluster whose time is {@code now} takes it in. */
   public SnapshotHead restoredAt(ClusterInstant now) {
     TableDescriptor here = schema.inheriting(schema.inherited().carried(takenAt, now));
-    // The steps that the schema now has must not count twice if a limit is raised as of then.
-    TimeSteps all = takenAt.steps();
-    List<TimeSteps.Line> shared =
-        all.former().stream().filter(now.steps().former()::contains).toList();
-    var then =
-        new ClusterInstant(
-            Math.min(takenAt.micros(), now.micros()),
-            new TimeSteps(all.count(), all.shiftMicros(), shared));
+    // The schema now has all the steps that this cluster's own do not make up for.
+    long micros = Math.min(takenAt.micros(), now.micros());
+    var then = new ClusterInstant(micros, now.steps().begunBy(micros));
     return new SnapshotHead(name, here, range, then, createdMicros, origin, clock, expiresMicros);
   }
 

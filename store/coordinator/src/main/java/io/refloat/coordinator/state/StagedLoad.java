@@ -25,6 +25,7 @@ public record StagedLoad(
     Duration renewed,
     int percent,
     boolean sealed,
+    LoadStamps stamps,
     List<SortedFileRef> files,
     long heapBytes) {
   /** What a file takes beside its keys, in the state and in the copy that is being saved. */
@@ -43,6 +44,7 @@ public record StagedLoad(
       Duration renewed,
       int percent,
       boolean sealed,
+      LoadStamps stamps,
       List<SortedFileRef> files) {
     this(
         id,
@@ -51,6 +53,7 @@ public record StagedLoad(
         renewed,
         percent,
         sealed,
+        stamps,
         files,
         files.stream().mapToLong(StagedLoad::heapBytesOf).sum());
   }
@@ -88,17 +91,22 @@ public record StagedLoad(
   }
 
   StagedLoad renewedAt(Duration clock, int percentDone) {
-    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, files, heapBytes);
+    return new StagedLoad(id, schema, folder, clock, percentDone, sealed, stamps, files, heapBytes);
   }
 
   StagedLoad plus(SortedFileRef file) {
     var more = new ArrayList<>(files);
     more.add(file);
     return new StagedLoad(
-        id, schema, folder, renewed, percent, sealed, more, heapBytes + heapBytesOf(file));
+        id, schema, folder, renewed, percent, sealed, stamps, more, heapBytes + heapBytesOf(file));
+  }
+
+  StagedLoad plus(LoadStamps.Stamp stamp) {
+    return new StagedLoad(
+        id, schema, folder, renewed, percent, sealed, stamps.plus(stamp), files, heapBytes);
   }
 
   StagedLoad sealedWith(List<SortedFileRef> chosen) {
-    return new StagedLoad(id, schema, folder, renewed, percent, true, chosen);
+    return new StagedLoad(id, schema, folder, renewed, percent, true, stamps, chosen);
   }
 }

@@ -74,7 +74,11 @@ public record TableDescriptor(
     }
     List<FamilyDescriptor> ended =
         families.stream().map(it -> it.withLimitsEndedAt(moment, inherited)).toList();
+    return withFamilies(ended);
+  }
+
+  TableDescriptor withFamilies(List<FamilyDescriptor> next) {
     return new TableDescriptor(
-        table, name, version + 1, ended, lastFamilyId, granularity, inherited);
+        table, name, version + 1, next, lastFamilyId, granularity, inherited);
   }
 }

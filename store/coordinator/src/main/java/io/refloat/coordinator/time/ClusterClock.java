@@ -254,6 +254,9 @@ final class ClusterClock {
       return Optional.empty();
     }
     spell.pass(now.monotonic());
+    if (spell.hasWaited(0, now) && holdsSurvivors(spell, readings)) {
+      return Optional.empty();
+    }
     Tally tally = count(now);
     boolean isFirst = latest.runningMicros() == 0;
     Optional<Consensus> most = vote.majority(tally, wallOffset());
@@ -331,6 +334,19 @@ final class ClusterClock {
         .setSteps(TimeWire.encode(durable.steps()))
         .setRecordedRunningMicros(durable.runningMicros())
         .build();
+  }
+
+  /**
+   * Takes up, just once, the anchors that the last coordinator recorded. The next round may then
+   * decide.
+   */
+  private boolean holdsSurvivors(ColdStart spell, List<ClockReading> readings) {
+    List<Anchor> survivors = spell.survivors(latest, readings, electorate.machines() <= 1);
+    survivors.stream()
+        .filter(it -> anchored.anchorOf(it.process()).isEmpty())
+        .forEach(anchored::hold);
+    latest = survivors.isEmpty() ? latest : latest.with(List.of());
+    return !survivors.isEmpty();
   }
 
   private TimeRecord startCold(ColdStart.Origin origin, Tally tally, Stakes stakes) {

@@ -1,8 +1,13 @@
 package io.refloat.coordinator.time;
 
+import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.ClockLimits;
+import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
+import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.environment.clock.Voice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -56,6 +61,30 @@ final class ColdStart {
     knownMicros = Math.max(knownMicros, runningMicros);
     carriedMicros = Math.max(carriedMicros, runningMicros);
     marksAskedAt = askedAt;
+  }
+
+  /**
+   * Those of the recorded anchors whose processes have run on: each shows no less than is known to
+   * have passed, and what its own wall clock does. None, unless they are on two machines.
+   */
+  List<Anchor> survivors(TimeRecord record, List<ClockReading> readings, boolean isOnlyMachine) {
+    var found = new ArrayList<Anchor>();
+    for (Anchor anchor : record.anchors()) {
+      if (readings.stream()
+          .anyMatch(it -> hasRunOn(anchor, it.clocks(), record.steps().shiftMicros()))) {
+        found.add(anchor);
+      }
+    }
+    long voices =
+        isOnlyMachine ? found.size() : found.stream().map(Anchor::machine).distinct().count();
+    return voices >= 2 ? found : List.of();
+  }
+
+  private boolean hasRunOn(Anchor anchor, ProcessClocks.Values clocks, long shiftMicros) {
+    long running = clocks.monotonic() + anchor.offset().most();
+    return clocks.process() == anchor.process()
+        && running >= knownMicros
+        && Math.abs(clocks.wall() - shiftMicros - running) <= limits.skew();
   }
 
   /** Since the marks were first read. Servers may have made later ones during any gap. */

@@ -15,6 +15,7 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.clock.AnchoredClock;
 import io.refloat.environment.clock.ClockLimits;
@@ -262,8 +263,8 @@ public final class Timekeeping {
         .failed(round, result.readings(), Stakes.in(state), awaitsAServer)
         .ifPresent(
             coldStart -> {
-              record(transaction, coldStart);
               sharedAnchors = List.of();
+              record(transaction, coldStart);
               servers().voidAnchors();
               answered.forEach(it -> servers().heard(it, false, false));
               poll(true);
@@ -286,7 +287,12 @@ public final class Timekeeping {
 
   private void record(
       Transaction<ClusterState, ClusterChange, Effect> transaction, TimeRecord time) {
-    transaction.change(new ClusterChange.TimeRecorded(time));
+    boolean storesAnchors = !ClusterVersion.V9.isAfter(transaction.state().version().active());
+    transaction.change(
+        new ClusterChange.TimeRecorded(
+            storesAnchors
+                ? time.with(sharedAnchors.stream().map(TimeWire::decode).toList())
+                : time));
     transaction.send(new Effect.Start(() -> clock().becameDurable(time)));
   }
 

@@ -14,6 +14,7 @@ import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the cells that a client sends for one file, gives them timestamps, and passes them on. */
@@ -21,7 +22,7 @@ final class StagedCells {
   private final Schema schema;
   private final KeyRange shardRange;
   private final long lagOfSender;
-  private final long pickedTimestamp;
+  private final ToLongFunction<byte[]> timestamps;
   private final Consumer<StoredCell> sink;
   private final PackedCell last = new PackedCell();
   private final StoredCell stored = new StoredCell();
@@ -32,18 +33,20 @@ final class StagedCells {
   private final PackedCell untimed = new PackedCell();
 
   private boolean holdsUntimed;
+  private long pickedTimestamp;
+  private long highestPicked = -1;
   private byte @Nullable [] firstRow;
 
   /**
-   * As the file was begun, in microseconds: the shard's next timestamp, the time, and the client's.
+   * The timestamps to give, and as the file was begun, the time and the client's, in microseconds.
    */
-  record Times(long picked, long now, long ofSender) {}
+  record Times(ToLongFunction<byte[]> picked, long now, long ofSender) {}
 
   StagedCells(Schema schema, KeyRange shardRange, Times times, Consumer<StoredCell> sink) {
     this.lagOfSender = WriterLag.between(times.ofSender(), times.now());
     this.schema = schema;
     this.shardRange = shardRange;
-    this.pickedTimestamp = schema.roundedDown(times.picked());
+    this.timestamps = times.picked();
     this.sink = sink;
   }
 
@@ -73,6 +76,8 @@ final class StagedCells {
     }
     if (cell.timestamp() == PackedCell.NO_TIMESTAMP) {
       untimed.moveTo(cell);
+      pickedTimestamp = schema.roundedDown(timestamps.applyAsLong(cell.copyRow()));
+      highestPicked = Math.max(highestPicked, pickedTimestamp);
       holdsUntimed = true;
     } else {
       pass(cell, cell.timestamp());
@@ -91,8 +96,9 @@ final class StagedCells {
     return rows;
   }
 
+  /** The highest that it has given, or -1. */
   long pickedTimestamp() {
-    return pickedTimestamp;
+    return highestPicked;
   }
 
   private void releaseUntimed() {

@@ -23,12 +23,14 @@ import io.refloat.server.rpc.DataService;
 import io.refloat.shard.Shard;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.LoadTimestamp;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.SenderBehindException;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -151,14 +153,14 @@ public final class StagedFileService {
     if ((!check.before().get() && limitsAge) || !check.mayBegin().getAsBoolean()) {
       throw unavailable("the server is not sure of the time");
     }
+    long now = clock.now().micros();
+    RowTimestamps timestamps = settle(request.getLoad(), hosted, shard.timestampForLoad());
     if (!room.tryAcquire()) {
       throw unavailable("the server is writing " + MOST_OPEN_FILES + " such files already");
     }
     try {
       var path = new StoragePath(StorageLayout.sortedFile(load.getFolderEpoch(), file));
-      var times =
-          new StagedCells.Times(
-              shard.timestampForLoad(), clock.now().micros(), request.getWallMicros());
+      var times = new StagedCells.Times(timestamps::of, now, request.getWallMicros());
       // The load is judged by its own schema, of which this server may not have heard yet.
       Schema schema = ControlWire.decodeSchema(load.getSchema(), clock.expiry());
       return new StagedFileWriter(storage, path, schema, hosted.range(), times);
@@ -166,6 +168,27 @@ public final class StagedFileService {
       room.release();
       throw e;
     }
+  }
+
+  /** The coordinator keeps the first timestamp that is proposed for each row of a load. */
+  private RowTimestamps settle(long load, HostedShard hosted, LoadTimestamp own)
+      throws InterruptedException, ExecutionException {
+    var request = RenewLoadRequest.newBuilder().setLoad(load);
+    request
+        .getProposedBuilder()
+        .setRows(ControlWire.encode(own.rows()))
+        .setMicros(own.micros())
+        .setFloorMicros(own.floorMicros());
+    RenewLoadReply reply =
+        coordinator.call(StagingGrpc.getRenewMethod(), request.build(), PATIENCE).get();
+    List<LoadTimestamp> settled =
+        reply.getStampsList().stream()
+            .map(
+                it ->
+                    new LoadTimestamp(
+                        ControlWire.decode(it.getRows()), it.getMicros(), it.getFloorMicros()))
+            .toList();
+    return new RowTimestamps(hosted, settled, own);
   }
 
   private void report(long load, FileRef file) throws InterruptedException, ExecutionException {

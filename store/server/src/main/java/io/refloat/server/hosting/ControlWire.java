@@ -13,6 +13,7 @@ import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.FormerLimitsOrBuilder;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRangeOrBuilder;
+import io.refloat.protocol.table.ReturnedRowsOrBuilder;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.recovery.FencedWal;
 import io.refloat.server.recovery.UnflushedEdits;
@@ -22,6 +23,7 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReturnedRows;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
@@ -112,12 +114,18 @@ public final class ControlWire {
   }
 
   private static SortedFile encodeFile(FileRef file) {
-    var encoded = SortedFile.newBuilder().setPath(file.path().name()).setBytes(file.bytes());
-    encoded
-        .getRangeBuilder()
-        .setStart(ByteString.copyFrom(file.range().start()))
-        .setEnd(ByteString.copyFrom(file.range().end()));
-    return encoded.build();
+    return SortedFile.newBuilder()
+        .setPath(file.path().name())
+        .setBytes(file.bytes())
+        .setRange(encode(file.range()))
+        .build();
+  }
+
+  public static io.refloat.protocol.table.KeyRange encode(KeyRange range) {
+    return io.refloat.protocol.table.KeyRange.newBuilder()
+        .setStart(ByteString.copyFrom(range.start()))
+        .setEnd(ByteString.copyFrom(range.end()))
+        .build();
   }
 
   private static List<FileRef> decodeFiles(Open open, Predicate<SortedFile> wanted) {
@@ -148,8 +156,29 @@ public final class ControlWire {
 
   private static FamilySpec decodeFamily(
       FamilySchema family, InheritedSteps inherited, ClusterInstant now) {
+    List<FormerLimits> former = decodeFormer(family.getFormerList(), inherited, now);
+    var returned = new ArrayList<ReturnedRows>();
+    for (ReturnedRowsOrBuilder rows : family.getReturnedList()) {
+      List<FormerLimits> own = decodeFormer(rows.getFormerList(), inherited, now);
+      returned.add(
+          new ReturnedRows(
+              decode(rows.getRows()), own, rows.getLeftEpoch(), rows.getReturnedEpoch()));
+    }
+    return new FamilySpec(
+        family.getId(),
+        family.getName(),
+        family.getMaxVersions(),
+        family.getMaxAgeMicros(),
+        former,
+        List.copyOf(returned),
+        inherited,
+        List.of());
+  }
+
+  private static List<FormerLimits> decodeFormer(
+      List<? extends FormerLimitsOrBuilder> all, InheritedSteps inherited, ClusterInstant now) {
     var former = new ArrayList<FormerLimits>();
-    for (FormerLimitsOrBuilder limits : family.getFormerList()) {
+    for (FormerLimitsOrBuilder limits : all) {
       long age = limits.getMaxAgeMicros();
       boolean ending = isEnding(limits);
       long oldestKept =
@@ -157,13 +186,6 @@ public final class ControlWire {
       former.add(
           new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));
     }
-    return new FamilySpec(
-        family.getId(),
-        family.getName(),
-        family.getMaxVersions(),
-        family.getMaxAgeMicros(),
-        List.copyOf(former),
-        inherited,
-        List.of());
+    return List.copyOf(former);
   }
 }

@@ -20,10 +20,12 @@ import java.util.stream.IntStream;
  */
 public final class VersionFilter {
   private final FamilySpec family;
-  private final List<FormerLimits> former;
+
+  /** Those of the row whose puts are being shown. */
+  private List<FormerLimits> former;
 
   /** For each period, how many versions with higher timestamps it ended with. */
-  private final int[] ahead;
+  private int[] ahead;
 
   private long lastTimestamp;
   private int lastPeriod;
@@ -81,15 +83,24 @@ public final class VersionFilter {
 
   /** Whether a limit on age that has ended hid the put. This does not count as showing it. */
   public boolean expiredFormerly(StoredCell put) {
+    followRowOf(put);
     return IntStream.range(periodOf(put), former.size()).anyMatch(it -> hasExpired(put, it));
   }
 
   /** Returns the period in which the put was replaced, or one past the last if it never was. */
   private int enter(StoredCell put) {
+    followRowOf(put);
     int replacedIn = put.timestamp() == lastTimestamp ? lastPeriod : ahead.length;
     lastTimestamp = put.timestamp();
     lastPeriod = periodOf(put);
     return replacedIn;
+  }
+
+  private void followRowOf(StoredCell put) {
+    if (lastTimestamp < 0 && !family.returned().isEmpty()) {
+      former = family.formerOf(put.array(), put.rowFrom(), put.rowTo());
+      ahead = ahead.length == former.size() + 1 ? ahead : new int[former.size() + 1];
+    }
   }
 
   private int periodOf(StoredCell put) {

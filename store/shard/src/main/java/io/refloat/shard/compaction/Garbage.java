@@ -6,6 +6,7 @@ import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.FileSummary;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.FamilySpec;
+import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.Schema;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -70,12 +71,18 @@ public record Garbage(Schema schema, ClusterInstant agreed) {
     FamilySpec family = schema.withId(put.family());
     return family == null
         || isPast(put, family.maxVersions(), family.oldestKept(agreed))
-        || family.former().stream()
-            .anyMatch(
-                it ->
-                    !it.ending()
-                        && put.limitsVersion() <= it.version()
-                        && isPast(put, it.maxVersions(), it.oldestKeptMicros()));
+        || (wasHiddenBy(family.former(), put)
+            // A sample does not say which row it is from.
+            && family.returned().stream().allMatch(it -> wasHiddenBy(it.former(), put)));
+  }
+
+  private static boolean wasHiddenBy(List<FormerLimits> former, FileSummary.SampledPut put) {
+    return former.stream()
+        .anyMatch(
+            it ->
+                !it.ending()
+                    && put.limitsVersion() <= it.version()
+                    && isPast(put, it.maxVersions(), it.oldestKeptMicros()));
   }
 
   private static boolean isPast(FileSummary.SampledPut put, int maxVersions, long oldestKept) {

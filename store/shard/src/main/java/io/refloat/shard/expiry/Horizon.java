@@ -3,6 +3,8 @@ package io.refloat.shard.expiry;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReturnedRows;
+import java.util.stream.Stream;
 
 /**
  * A tombstone by timestamp: it hides the puts of one family that were written before it and lie
@@ -26,6 +28,19 @@ public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestK
         && oldestKeptMicros >= other.oldestKeptMicros
         && !loggedAt.isBefore(other.loggedAt)
         && rows.covers(other.rows);
+  }
+
+  /** What is left of it without rows that were away when it was logged. */
+  Stream<Horizon> sparing(ReturnedRows returned) {
+    KeyRange hole = returned.rows();
+    if (!returned.wereAwayIn(loggedAt.epoch()) || !rows.overlaps(hole)) {
+      return Stream.of(this);
+    }
+    return Stream.of(
+            new KeyRange(KeyRange.ALL.start(), hole.start()),
+            new KeyRange(hole.end(), KeyRange.ALL.end()))
+        .filter(side -> !side.equals(KeyRange.ALL) && side.overlaps(rows))
+        .map(this::within);
   }
 
   Horizon within(KeyRange range) {

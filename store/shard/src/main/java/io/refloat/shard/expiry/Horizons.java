@@ -4,13 +4,17 @@ import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReturnedRows;
 import io.refloat.shard.model.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some horizons, of which none covers another. A shard has at most one for each family, until it is
@@ -77,11 +81,22 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
     return kept;
   }
 
-  /** Those of the families that the table still has. */
+  /** Those of the families that the table still has, less the rows that were away at the time. */
   public Horizons of(Schema schema) {
     return new Horizons(
-        only(it -> schema.withId(it.family()) != null).all,
+        all.stream().flatMap(it -> partsOf(it, schema.withId(it.family()))).toList(),
         lags.only(it -> schema.withId(it.family()) != null));
+  }
+
+  private static Stream<Horizon> partsOf(Horizon horizon, @Nullable FamilySpec family) {
+    if (family == null) {
+      return Stream.empty();
+    }
+    List<Horizon> parts = List.of(horizon);
+    for (ReturnedRows returned : family.returned()) {
+      parts = parts.stream().flatMap(it -> it.sparing(returned)).toList();
+    }
+    return parts.stream();
   }
 
   /** For hiding cells: it leaves out the lags. */

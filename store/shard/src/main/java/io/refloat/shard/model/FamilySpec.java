@@ -10,6 +10,7 @@ import java.util.List;
  * @param id not negative, and never used again within its table
  * @param maxAgeMicros 0 keeps cells for ever
  * @param former the limits that were raised, oldest first
+ * @param returned rows that have other former limits. The last that has a row counts
  * @param lags of the writers of one shard, for which its limits on age wait
  */
 public record FamilySpec(
@@ -18,12 +19,13 @@ public record FamilySpec(
     int maxVersions,
     long maxAgeMicros,
     List<FormerLimits> former,
+    List<ReturnedRows> returned,
     InheritedSteps inherited,
     List<WriterLag> lags) {
   /** One that goes by its own cluster's time alone. */
   public FamilySpec(
       int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
-    this(id, name, maxVersions, maxAgeMicros, former, InheritedSteps.NONE, List.of());
+    this(id, name, maxVersions, maxAgeMicros, former, List.of(), InheritedSteps.NONE, List.of());
   }
 
   /** A family whose limits have never been raised. */
@@ -57,6 +59,16 @@ public record FamilySpec(
     return oldest;
   }
 
+  /** The former limits of the row with this key. */
+  public List<FormerLimits> formerOf(byte[] bytes, int from, int to) {
+    for (int i = returned.size() - 1; i >= 0; i--) {
+      if (returned.get(i).rows().contains(bytes, from, to)) {
+        return returned.get(i).former();
+      }
+    }
+    return former;
+  }
+
   /** Leaves out those that no limit has followed, so that a slow writer changes no read's plan. */
   FamilySpec withLags(List<WriterLag> all) {
     int lastRaised = former.isEmpty() ? -1 : former.getLast().version();
@@ -65,7 +77,8 @@ public record FamilySpec(
             .filter(
                 it -> it.family() == id && (maxAgeMicros > 0 || it.limitsVersion() <= lastRaised))
             .toList();
-    return new FamilySpec(id, name, maxVersions, maxAgeMicros, former, inherited, followed);
+    return new FamilySpec(
+        id, name, maxVersions, maxAgeMicros, former, returned, inherited, followed);
   }
 
   /**

@@ -114,6 +114,26 @@ class BulkLoadTest extends SnapshotTestCase {
   }
 
   @Test
+  void ofTwoCellsWithoutATimestampOnlyTheLaterCountsInWhateverFiles() {
+    run(
+        session -> {
+          session.run(
+              OperationRequest.createTable(
+                  "v", List.of(Family.named("f").withMaxVersions(2)), List.of()));
+          session.table("v").write(RowChange.of("r").put("f", "q", "before"));
+          try (BulkLoad load = begin(session, "v")) {
+            load.put("r", "f", "q", "earlier").writeFiles();
+            session.run(OperationRequest.splitShard("v", copyFromUtf8("m")));
+            session.cluster().restartAll(session.cluster().storage);
+            load.put("r", "f", "q", "later").commit();
+          }
+          assertThat(allVersions(session, "v").getFirst().cells())
+              .extracting(it -> it.value().toStringUtf8())
+              .containsExactly("later", "before");
+        });
+  }
+
+  @Test
   void filesFitTheShardsThatThereAreByTheCommit() {
     run(
         session -> {

@@ -11,6 +11,8 @@ import io.refloat.client.BulkLoad;
 import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException.Code;
+import io.refloat.client.RowChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,70 @@ class ChangedLimitsTest extends SnapshotTestCase {
           }
 
           assertThat(versions(session, "0")).containsExactly("v3", "v2", "v1");
+        });
+  }
+
+  @Test
+  void anUndoReturnsTheVersionsThatLeftThoughALowerLimitCameAndWent() {
+    run(
+        session -> {
+          session.run(alter(F.withMaxVersions(2)));
+          for (String value : List.of("a", "b", "c")) {
+            List.of("2", "3")
+                .forEach(row -> session.table("t").write(RowChange.of(row).put("f", "q", value)));
+          }
+          // The second time, the snapshot has rows that have returned before.
+          for (int raised = 3; raised <= 4; raised++) {
+            String undo =
+                session.runUndoably(OperationRequest.deletePrefix("t", copyFromUtf8("2")));
+            session.run(alter(F));
+            session.run(alter(F.withMaxVersions(raised)));
+            session.run(OperationRequest.restoreSnapshot(undo));
+            assertThat(versions(session, "2")).containsExactly("c", "b");
+            assertThat(versions(session, "3")).containsExactly("c");
+          }
+          session.cluster().restartAll(session.cluster().storage);
+          session.run(OperationRequest.compactTable("t"));
+          assertThat(versions(session, "2")).containsExactly("c", "b");
+
+          session.run(alter(F));
+          session.run(alter(F.withMaxVersions(5)));
+          assertThat(versions(session, "2"))
+              .as("under a limit since it is back")
+              .containsExactly("c");
+        });
+  }
+
+  @Test
+  void anUndoReturnsCellsThatPassedALimitOnAgeWhichHasBeenRemovedSince() {
+    run(
+        session -> {
+          session.run(alter(F.withMaxAge(ofSeconds(30))));
+          session.put("t", "2 expired");
+          session.cluster().sleep(ofSeconds(60));
+          List.of("2 young", "3").forEach(row -> session.put("t", row));
+          String undo = session.runUndoably(OperationRequest.deletePrefix("t", copyFromUtf8("2")));
+          session.cluster().sleep(ofSeconds(60));
+          assertThat(session.rows("t")).as("which logs a horizon").isEmpty();
+          session.run(alter(F));
+
+          session.run(OperationRequest.restoreSnapshot(undo));
+
+          assertThat(session.rows("t")).containsExactly("2 young");
+          session.run(OperationRequest.compactTable("t"));
+          assertThat(session.rows("t")).containsExactly("2 young");
+        });
+  }
+
+  @Test
+  void anUndoIntoTheNamesakeOfItsFamilyIsRefused() {
+    run(
+        session -> {
+          String undo = session.runUndoably(OperationRequest.deletePrefix("t", copyFromUtf8("1")));
+          session.run(OperationRequest.alterTable("t", List.of(Family.named("g")), List.of("f")));
+          session.run(alter(F));
+
+          session.assertRefused(OperationRequest.restoreSnapshot(undo), Code.INVALID, "clone it");
         });
   }
 

@@ -11,7 +11,10 @@ import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -159,6 +162,28 @@ class LaggingWritersTest {
         });
   }
 
+  @Test
+  void aRowThatWasStampedAheadPutsNoOtherRowOfALoadAhead() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          runAhead(cluster);
+          cluster.put("ahead");
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofMinutes(5));
+
+          try (BulkLoad load = cluster.machines.client.beginBulkLoad("t")) {
+            load.put("ahead", "f", "q", "loaded").put("other", "f", "q", "loaded").commit();
+          }
+
+          Table table = cluster.machines.client.table("t");
+          long now = cluster.simulation.driver().wallMicros();
+          assertThat(table.get("ahead").orElseThrow().text("f", "q")).hasValue("loaded");
+          assertThat(table.get("other").orElseThrow().cells().getFirst().timestampMicros())
+              .isBetween(now - 5_000_000, now + 5_000_000);
+        });
+  }
+
   private static void run(Duration maxAge, RunningTimeTest.Script script) {
     Simulation.run(1, it -> script.run(new Cluster(it, new Machines(it, 1), maxAge)));
   }
@@ -195,6 +220,29 @@ class LaggingWritersTest {
           assertThat(target.machines.client.table("t").get("r")).isPresent();
           target.sleep(ofMinutes(2));
           assertThat(target.machines.client.table("t").get("r")).isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "PC11", failsWith = "a cell of a day")
+  void aSlowWriterHoldsUpTheExpiryOfNoOtherWritersCell() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          cluster.putAged("old", Duration.ofDays(1));
+          SimulatedNode slow = cluster.simulation.node("slow");
+          slow.jumpClock(Duration.ofDays(-2));
+          cluster
+              .machines
+              .clientOn(slow)
+              .table("t")
+              .write(
+                  RowChange.of("other")
+                      .put("f", copyFromUtf8("q"), slow.wallMicros(), copyFromUtf8("v")));
+
+          cluster.limitAge(ofHours(1));
+
+          assertThat(cluster.has("old")).as("a cell of a day").isFalse();
         });
   }
 

@@ -28,6 +28,26 @@ class RunningTimeWithFileNodesTest extends RunningTimeTest {
     servesWithNoCoordinator(cluster -> cluster.machines.all.getLast().cutPower());
   }
 
+  @Test
+  void expiryIsOnTimeAfterAnOutageOfAllButTheFileNodes() {
+    run(
+        3,
+        ofSeconds(40),
+        cluster -> {
+          cluster.sleep(ofSeconds(30));
+          cluster.put("r");
+          cluster.machines.all.forEach(it -> it.processesOfTheStore().forEach(SimulatedNode::kill));
+          cluster.sleep(ofSeconds(25));
+          cluster.machines.all.getFirst().startCoordinator();
+          cluster.machines.all.forEach(Machine::restartServer);
+          cluster.sleep(ofSeconds(13));
+          assertThat(cluster.has("r")).isTrue();
+          cluster.sleep(ofSeconds(3));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
   /** A file node's monotonic clock gives the right answer, in place of a refusal. */
   @Test
   @Override

@@ -23,7 +23,7 @@ public final class StagedCellsFuzz implements FuzzTarget {
     var taken = new ArrayList<StoredCell>();
     var cells =
         new StagedCells(
-            SCHEMA, KeyRange.ALL, new StagedCells.Times(5, 5, 5), it -> taken.add(it.copy()));
+            SCHEMA, KeyRange.ALL, new StagedCells.Times(_ -> 5, 5, 5), it -> taken.add(it.copy()));
     try {
       cells.addAll(input);
       KeyRange rows = cells.finish();

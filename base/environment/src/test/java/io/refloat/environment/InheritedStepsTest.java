@@ -1,0 +1,34 @@
+package io.refloat.environment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class InheritedStepsTest {
+  private static final long SECOND = 1_000_000;
+  private static final long AGE = 600 * SECOND;
+  private static final TimeSteps UNDER_WAY = TimeSteps.NONE.after(80 * SECOND);
+  private static final TimeSteps AT_HOME = UNDER_WAY.completedAt(1_000 * SECOND);
+  private static final ClusterInstant BACK = new ClusterInstant(1_300 * SECOND, AT_HOME);
+
+  @Test
+  void anOutageCountsOnceInATableThatComesBack() {
+    var abroad = ClusterInstant.at(1_200 * SECOND);
+
+    InheritedSteps inherited =
+        InheritedSteps.NONE
+            .carried(new ClusterInstant(1_100 * SECOND, AT_HOME), abroad)
+            .carried(abroad, BACK);
+
+    assertThat(inherited.oldestKept(BACK.oldestKept(AGE))).isEqualTo(BACK.oldestKept(AGE));
+  }
+
+  @Test
+  void andInOneThatWasBackedUpWhileTheStepWasUnderWay() {
+    InheritedSteps inherited =
+        InheritedSteps.NONE.carried(new ClusterInstant(1_079 * SECOND, UNDER_WAY), BACK);
+
+    assertThat(BACK.oldestKept(AGE) - inherited.oldestKept(BACK.oldestKept(AGE)))
+        .isBetween(0L, SECOND);
+  }
+}

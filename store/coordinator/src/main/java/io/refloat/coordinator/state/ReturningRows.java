@@ -1,0 +1,96 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.environment.ClusterVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** How the rows of a snapshot of a range fit their table, which may have been altered since. */
+public record ReturningRows(ClusterState state, Snapshot snapshot) {
+  /** A read may look at each of them for every column. */
+  private static final int MOST_RANGES = 100;
+
+  /** Whether they need former limits of their own. */
+  public boolean needOwnLimits() {
+    return present().families().stream().anyMatch(it -> differingBefore(it).isPresent());
+  }
+
+  /** Why some of their cells could not return, if so. */
+  public Optional<String> misfit() {
+    for (FamilyDescriptor family : present().families()) {
+      if (before(family).isEmpty() && snapshot.head().schema().hasFamily(family.name())) {
+        return Optional.of("family '" + family.name() + "' has been dropped and added again");
+      }
+    }
+    if (needOwnLimits() && ClusterVersion.V9.isAfter(state.version().active())) {
+      return Optional.of("a limit has been raised, and the cluster is not yet at version 9");
+    }
+    return schema().families().stream().anyMatch(it -> it.returned().size() > MOST_RANGES)
+        ? Optional.of(
+            "a limit has been raised, and "
+                + MOST_RANGES
+                + " ranges have returned past one already")
+        : Optional.empty();
+  }
+
+  /** The table's, once they are back. */
+  TableDescriptor schema() {
+    return present()
+        .withFamilies(
+            present().families().stream()
+                .map(now -> differingBefore(now).map(then -> sparing(now, then)).orElse(now))
+                .toList());
+  }
+
+  private FamilyDescriptor sparing(FamilyDescriptor now, FamilyDescriptor then) {
+    RowKeyRange range = snapshot.head().range();
+    var all = new ArrayList<>(now.returned());
+    all.removeIf(it -> range.encloses(it.rows()));
+    all.add(
+        new ReturnedRowsDescriptor(
+            range,
+            ended(then.former(), then, now),
+            snapshot.latestEpoch().value(),
+            state.counters().epoch()));
+    for (ReturnedRowsDescriptor earlier : then.returned()) {
+      List<FormerLimitsDescriptor> former = ended(earlier.former(), then, now);
+      earlier
+          .rows()
+          .clippedTo(range)
+          .map(
+              rows ->
+                  new ReturnedRowsDescriptor(
+                      rows, former, earlier.leftEpoch(), earlier.returnedEpoch()))
+          .ifPresent(all::add);
+    }
+    return now.withReturned(all);
+  }
+
+  /**
+   * The limits under which they left end as of the snapshot, in place of all that were raised
+   * since.
+   */
+  private List<FormerLimitsDescriptor> ended(
+      List<FormerLimitsDescriptor> former, FamilyDescriptor then, FamilyDescriptor now) {
+    var all = new ArrayList<>(former);
+    if (!now.former().equals(then.former())) {
+      int version = now.former().getLast().version();
+      all.add(
+          new FormerLimitsDescriptor(version, then.maxVersions(), then.maxAgeMicros(), 0)
+              .endedAt(snapshot.head().takenAt(), present().inherited()));
+    }
+    return List.copyOf(all);
+  }
+
+  private Optional<FamilyDescriptor> differingBefore(FamilyDescriptor now) {
+    return before(now).filter(then -> !now.hasHistoryOf(then));
+  }
+
+  private Optional<FamilyDescriptor> before(FamilyDescriptor now) {
+    return snapshot.head().schema().families().stream().filter(it -> it.id() == now.id()).findAny();
+  }
+
+  private TableDescriptor present() {
+    return state.table(snapshot.head().schema().table()).schema();
+  }
+}
