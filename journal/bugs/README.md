@@ -318,3 +318,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC9 | [One row that was stamped ahead put a whole load ahead](load-took-the-floor-of-its-shard.md) | fixed |
 | RC5 | [Expiry was late though the whole cluster had never been off](surviving-clocks-could-not-vouch.md) | fixed |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |
+| CL6, CL17 | [A client did not report an operation that was lost](client-missed-a-lost-operation.md) | fixed |

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
+import io.refloat.protocol.admin.CheckReceiptsReply;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
@@ -100,6 +101,37 @@ class AdminTest {
 
           assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.UNKNOWN);
           assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.NONE);
+        });
+  }
+
+  @Test
+  void aLossAmongManyReceiptsIsReportedToACoordinatorThatTakesOnlySmallQuestions() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var ids = new AtomicInteger(1 << 30);
+          var accepted = SubmitReply.newBuilder().setSubmittedMicros(1L << 51);
+          cluster.onSubmit = _ -> completedFuture(accepted.setId(ids.incrementAndGet()).build());
+          cluster.onCheckReceipts =
+              request -> {
+                var reply = CheckReceiptsReply.newBuilder();
+                if (request.getOperationsList().getLast().getId() == ids.get()) {
+                  reply.addLostOperations(ids.get());
+                }
+                return request.getSerializedSize() > 16 << 10
+                    ? failedFuture(Status.INVALID_ARGUMENT.asRuntimeException())
+                    : completedFuture(reply.build());
+              };
+          cluster.assign(1, "", "", cluster.addServer());
+          cluster.nameGeneration(2);
+          RefloatClient client = cluster.connect(ClientOptions.DEFAULT);
+          for (int i = 0; i < 1_300; i++) {
+            client.admin().submit(OperationRequest.flushTable("t"));
+          }
+
+          assertThat(catchThrowableOfType(RefloatException.class, () -> client.table("t").get("r")))
+              .hasMessageContaining("the cluster has lost an operation");
         });
   }
 

@@ -9,6 +9,8 @@ import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CheckReceiptsReply;
+import io.refloat.protocol.admin.CheckReceiptsRequest;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
@@ -49,6 +51,8 @@ final class ScriptedCluster {
   Function<SubmitRequest, CompletableFuture<SubmitReply>> onSubmit = _ -> new CompletableFuture<>();
   Function<GetOperationRequest, CompletableFuture<Operation>> onGetOperation =
       _ -> new CompletableFuture<>();
+  Function<CheckReceiptsRequest, CompletableFuture<CheckReceiptsReply>> onCheckReceipts =
+      _ -> completedFuture(CheckReceiptsReply.getDefaultInstance());
   final List<WatchMapRequest> watches = new ArrayList<>();
   boolean damagesNextNews;
   private final Simulation simulation;
@@ -66,6 +70,7 @@ final class ScriptedCluster {
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
             .add(AdminGrpc.getSubmitMethod(), request -> onSubmit.apply(request))
             .add(AdminGrpc.getGetOperationMethod(), request -> onGetOperation.apply(request))
+            .add(AdminGrpc.getCheckReceiptsMethod(), request -> onCheckReceipts.apply(request))
             .add(AdminGrpc.getWatchMapMethod(), this::watch);
     coordinator.network().listen(COORDINATOR, routes);
   }
@@ -78,6 +83,11 @@ final class ScriptedCluster {
     SimulatedNode node = simulation.node("client");
     return RefloatClient.connect(
         List.of(COORDINATOR), options, through.apply(node.network()), node);
+  }
+
+  /** Maps say from now on that they come from this generation. */
+  void nameGeneration(long generation) {
+    news.getLogEndsBuilder().setGeneration(generation);
   }
 
   Table table() {

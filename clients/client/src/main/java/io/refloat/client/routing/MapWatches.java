@@ -92,13 +92,14 @@ final class MapWatches {
     var request = watch.request().toBuilder().setWaitMillis(WAIT_MILLIS);
     receipts.putFencesKnown(request::setFencesKnown);
     Callbacks.whenDone(
-        coordinator.call(AdminGrpc.getWatchMapMethod(), request.build(), TIMEOUT),
+        coordinator
+            .call(AdminGrpc.getWatchMapMethod(), request.build(), TIMEOUT)
+            .thenCompose(it -> receipts.heard(it.getLogEnds()).thenApply(done -> it)),
         (reply, failure) -> {
           synchronized (this) {
             loneCalls--;
           }
           if (failure == null) {
-            receipts.heard(reply.getLogEnds());
             showClockIf(reply.getIsAlone());
             watch.reply().complete(reply);
           } else {
@@ -135,13 +136,15 @@ final class MapWatches {
       // A second copy is not held, since the answer to the first may have been lost.
       var copies = new AtomicInteger();
       Callbacks.whenDone(
-          coordinator.callAfresh(
-              AdminGrpc.getWatchMapsMethod(),
-              () ->
-                  copies.incrementAndGet() > 1
-                      ? request.toBuilder().clearWaitMillis().build()
-                      : request,
-              TIMEOUT),
+          coordinator
+              .callAfresh(
+                  AdminGrpc.getWatchMapsMethod(),
+                  () ->
+                      copies.incrementAndGet() > 1
+                          ? request.toBuilder().clearWaitMillis().build()
+                          : request,
+                  TIMEOUT)
+              .thenCompose(it -> receipts.heard(it.getLogEnds()).thenApply(done -> it)),
           (reply, failure) -> {
             if (reply == null) {
               failed(Objects.requireNonNull(failure));
@@ -178,7 +181,6 @@ final class MapWatches {
     }
 
     private void heard(WatchMapsReply reply) {
-      receipts.heard(reply.getLogEnds());
       showClockIf(reply.getIsAlone());
       synchronized (MapWatches.this) {
         delivering++;

@@ -2,6 +2,8 @@ package io.refloat.client.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
@@ -19,6 +21,8 @@ import io.refloat.protocol.admin.OperationReceipt;
 import io.refloat.protocol.admin.SubmitReply;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +53,9 @@ public final class Receipts {
   private static final Set<Status.Code> OF_AN_OLDER_BUILD =
       Set.of(Status.Code.UNIMPLEMENTED, Status.Code.PERMISSION_DENIED);
 
+  /** Of each kind. A coordinator of version 8 takes no call of over 16 KB. */
+  private static final int RECEIPTS_PER_CALL = 256;
+
   private static final long UNKNOWN = -1;
 
   private static final class Log {
@@ -68,6 +75,14 @@ public final class Receipts {
 
   private record SeenOperation(OperationReceipt receipt, long nanos) {}
 
+  /**
+   * A change of either may mean a new coordinator, which need not have a higher generation.
+   *
+   * @param located changes only when a search finds one
+   * @param ofMaps 0 before the first map
+   */
+  private record Generations(long located, long ofMaps) {}
+
   private final ActiveCoordinator coordinator;
   private final Environment environment;
   private final Map<Long, Log> logs = new ConcurrentHashMap<>();
@@ -82,8 +97,10 @@ public final class Receipts {
   private long fencesKnown = UNKNOWN;
   private final Map<Long, SeenOperation> operations = new LinkedHashMap<>();
 
-  /** The generation that last confirmed the operations, or gave the first. */
-  private long confirmedBy;
+  private long mapsGeneration;
+
+  /** As they were when the operations were last confirmed, or the first was given. */
+  private Generations confirmedUnder = new Generations(0, 0);
 
   Receipts(ActiveCoordinator coordinator, Environment environment) {
     this.coordinator = coordinator;
@@ -114,7 +131,7 @@ public final class Receipts {
 
   private synchronized void keep(long id, long submittedMicros, boolean committed) {
     if (operations.isEmpty()) {
-      confirmedBy = coordinator.generation();
+      confirmedUnder = generations();
     }
     var receipt = OperationReceipt.newBuilder().setId(id).setSubmittedMicros(submittedMicros);
     long now = environment.nanos();
@@ -140,10 +157,14 @@ public final class Receipts {
     }
   }
 
-  /** Must come before the news of maps that it came with. */
-  void heard(LogEnds ends) {
-    take(ends);
-    reportIfNeeded();
+  /** The news of maps that came with them must wait for the result, and fail if it does. */
+  CompletableFuture<?> heard(LogEnds ends) {
+    synchronized (this) {
+      mapsGeneration = ends.getGeneration();
+      take(ends);
+    }
+    CompletableFuture<?> confirmed = isUnconfirmed() ? ask() : completedFuture(true);
+    return confirmed.whenComplete((done, failure) -> reportIfNeeded());
   }
 
   /** Notes a server's reply, and fails it if it may lack what this client has seen. */
@@ -241,9 +262,16 @@ public final class Receipts {
     }
   }
 
+  private synchronized Generations generations() {
+    return new Generations(coordinator.generation(), mapsGeneration);
+  }
+
+  private synchronized boolean isUnconfirmed() {
+    return !operations.isEmpty() && !confirmedUnder.equals(generations());
+  }
+
   private synchronized boolean needsReport() {
-    boolean isUnconfirmed = !operations.isEmpty() && confirmedBy < coordinator.generation();
-    return !closed && (isUnconfirmed || operationLost || !cutShort.isEmpty());
+    return !closed && (isUnconfirmed() || operationLost || !cutShort.isEmpty());
   }
 
   /** Has a new coordinator confirm the operations. Never blocks. */
@@ -262,43 +290,66 @@ public final class Receipts {
   }
 
   private CompletableFuture<?> ask() {
-    CheckReceiptsRequest request = question();
+    Generations asked = generations();
+    Map<Long, Log> askedLogs = new LinkedHashMap<>(cutShort);
+    var verdict = completedFuture(CheckReceiptsReply.newBuilder());
+    for (CheckReceiptsRequest part : questions(askedLogs.values())) {
+      verdict = verdict.thenCombine(call(part), (all, reply) -> all.mergeFrom(reply));
+    }
+    return verdict.thenAccept(
+        all -> {
+          takeVerdict(asked, askedLogs.keySet(), all.build());
+          reportIfNeeded();
+        });
+  }
+
+  private CompletableFuture<CheckReceiptsReply> call(CheckReceiptsRequest request) {
     return Network.withoutThrowing(
             () ->
                 coordinator.call(AdminGrpc.getCheckReceiptsMethod(), request, Limits.CALL_TIMEOUT))
         .handle(
             (reply, failure) -> {
-              if (failure != null
-                  && OF_AN_OLDER_BUILD.contains(Status.fromThrowable(failure).getCode())) {
+              if (failure == null) {
+                take(reply.getLogEnds());
+                return reply;
+              }
+              if (OF_AN_OLDER_BUILD.contains(Status.fromThrowable(failure).getCode())) {
                 forgetOperations();
+                if (request.getSeenEndsCount() == 0) {
+                  return CheckReceiptsReply.getDefaultInstance();
+                }
               }
-              if (reply == null) { // its cause must not pass for that of the call to a server
-                throw Status.DEADLINE_EXCEEDED.asRuntimeException();
-              }
-              takeVerdict(request, reply);
-              heard(reply.getLogEnds());
-              return reply;
+              // Its cause must not pass for that of the call to a server.
+              throw Status.DEADLINE_EXCEEDED.asRuntimeException();
             });
   }
 
-  private synchronized CheckReceiptsRequest question() {
-    var request = CheckReceiptsRequest.newBuilder();
-    operations.values().forEach(it -> request.addOperations(it.receipt));
-    putFencesKnown(request::setFencesKnown);
-    cutShort.forEach((incarnation, log) -> request.putSeenEnds(incarnation, log.seenEnd.get()));
-    return request.build();
+  private synchronized List<CheckReceiptsRequest> questions(Collection<Log> askedLogs) {
+    var empty = CheckReceiptsRequest.newBuilder();
+    putFencesKnown(empty::setFencesKnown);
+    var parts = new ArrayList<CheckReceiptsRequest>();
+    for (List<SeenOperation> some : Iterables.partition(operations.values(), RECEIPTS_PER_CALL)) {
+      parts.add(empty.clone().addAllOperations(Lists.transform(some, it -> it.receipt)).build());
+    }
+    for (List<Log> some : Iterables.partition(askedLogs, RECEIPTS_PER_CALL)) {
+      CheckReceiptsRequest.Builder part = empty.clone();
+      some.forEach(log -> part.putSeenEnds(log.incarnation, log.seenEnd.get()));
+      parts.add(part.build());
+    }
+    return parts.isEmpty() ? List.of(empty.build()) : parts;
   }
 
-  private synchronized void takeVerdict(CheckReceiptsRequest request, CheckReceiptsReply reply) {
+  private synchronized void takeVerdict(
+      Generations asked, Set<Long> askedLogs, CheckReceiptsReply reply) {
     for (Log log : List.copyOf(cutShort.values())) {
       if (reply.getLostLogsList().contains(log.incarnation)) {
         log.isLost = true;
-      } else if (request.containsSeenEnds(log.incarnation)) {
+      } else if (askedLogs.contains(log.incarnation)) {
         cutShort.remove(log.incarnation);
       }
     }
     operationLost = reply.getLostOperationsCount() > 0;
-    confirmedBy = reply.getLogEnds().getGeneration();
+    confirmedUnder = asked;
   }
 
   private synchronized void forgetOperations() {

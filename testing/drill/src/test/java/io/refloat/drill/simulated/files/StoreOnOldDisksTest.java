@@ -159,6 +159,28 @@ class StoreOnOldDisksTest {
         });
   }
 
+  @Test
+  void aClientThatHasUsedNoRowsReportsALostOperation() {
+    withATable(
+        1,
+        (simulation, store, writer) -> {
+          writer.close();
+          store.kill("coordinator-2");
+          RefloatClient client = store.connect(ClientOptions.DEFAULT);
+          client.admin().tables();
+          simulation.driver().sleep(SECOND);
+          saveDisks(store);
+          client.admin().run(OperationRequest.truncateTable("t"));
+          cutPowerAndRollDisksBack(store);
+          store.kill("coordinator-2");
+          simulation.driver().sleep(SECOND.multipliedBy(40));
+
+          assertThatThrownBy(() -> client.table("t").get("old"))
+              .hasMessageContaining("the cluster has lost an operation");
+          abandonTheOnlyLoss(simulation, client, "operations/");
+        });
+  }
+
   private static String ownerOfTheShard(RefloatClient client) {
     return Objects.requireNonNull(client.admin().shards("t").getFirst().server()).getName();
   }
@@ -172,6 +194,12 @@ class StoreOnOldDisksTest {
       StoreOnFileService store,
       RefloatClient client)
       throws IOException, InterruptedException {
+    loseTheRecordsOf(() -> client.admin().run(operation), simulation, store, client);
+  }
+
+  private static void loseTheRecordsOf(
+      Runnable work, Simulation simulation, StoreOnFileService store, RefloatClient client)
+      throws IOException, InterruptedException {
     SegmentId segment = segmentInUse(store, "procedures/");
     holdLengthsBack(store);
     var copies = new LinkedHashMap<FileNodeHost, byte[]>();
@@ -179,7 +207,7 @@ class StoreOnOldDisksTest {
       node.durability.writeBack();
       copies.put(node, Files.readAllBytes(node.pathOf(segment)));
     }
-    client.admin().run(operation);
+    work.run();
     client.close();
     for (String rack : StoreOnFileService.COORDINATOR_RACKS) {
       store.kill(rack);
