@@ -319,3 +319,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RC5 | [Expiry was late though the whole cluster had never been off](surviving-clocks-could-not-vouch.md) | fixed |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |
 | CL6, CL17 | [A client did not report an operation that was lost](client-missed-a-lost-operation.md) | fixed |
+| N6 | [The loss of the coordinators' log went unnoticed until none could start](lost-procedure-log-went-unnoticed.md) | fixed |

@@ -11,7 +11,6 @@ None of these has passed CI. Apply one with `git apply --3way`, finish it, and d
 ## Designs, from reading alone
 
 - **K34.** Servers repeat their recent opens and closes, and a successor adopts them in order of epoch if their files match its state. That would not cure lost splits or merges.
-- **N6.** `check` lists lost names under `procedures/`. The coordinator then saves its own ledger, since `Snapshotter` builds only from storage.
 
 ## Leads to lost data, none reproduced
 

@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.state.Loss;
+import io.refloat.procedure.log.ProcedureLogPaths;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.CheckReply;
 import io.refloat.protocol.admin.ListLossesReply;
@@ -99,6 +100,7 @@ public final class CheckService {
     var needed = new TreeSet<String>();
     unlisted.stream().filter(stillNamed::contains).forEach(needed::add);
     lost.losses().forEach(loss -> needed.add(loss.path()));
+    ProcedureLogPaths.DEFAULT.lost(term.storage()).forEach(path -> needed.add(path.name()));
     for (String path : needed) {
       String why = unlisted.contains(path) ? "is missing from shared storage" : "cannot be read";
       violations.add(path + " is needed, but " + why);

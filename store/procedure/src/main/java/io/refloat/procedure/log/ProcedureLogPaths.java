@@ -1,5 +1,6 @@
 package io.refloat.procedure.log;
 
+import io.refloat.storage.LostData;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 
 /** The names under one directory of shared storage, which is also the name of its counter. */
 public record ProcedureLogPaths(StoragePath directory) {
+  public static final ProcedureLogPaths DEFAULT =
+      new ProcedureLogPaths(new StoragePath("procedures"));
+
   private static final int PAGE = 1000;
 
   public String counter() {
@@ -34,6 +38,15 @@ public record ProcedureLogPaths(StoragePath directory) {
   /** The indexes whose snapshot is a file, rising. */
   public List<Long> snapshots(SharedStorage storage) {
     return numbers(names(storage, "/snapshot/"), "");
+  }
+
+  /** Some of the logs and snapshots that storage has lost, or none if it knows of no loss. */
+  public List<StoragePath> lost(SharedStorage storage) {
+    return storage.listLost(directory + "/", PAGE).stream()
+        .filter(it -> it.cutOff().isEmpty() || !it.entries().isEmpty())
+        .map(LostData::path)
+        .filter(path -> path.name().startsWith(directory + "/"))
+        .toList();
   }
 
   /** One form of the snapshot of so many entries. */

@@ -10,13 +10,16 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StorageProbe;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,22 +48,43 @@ public record ProcedureStore<S, C, E>(
    * anyone may do this.
    */
   public long writeSnapshot(LogReplayer<S, C, E> replica) {
+    return write(
+        replica.position(),
+        out -> EngineSnapshotFormat.write(replica.ledger(), out),
+        domain.maySnapshotToLog(replica.ledger().state()));
+  }
+
+  /**
+   * Copies a ledger that is in use, without blocking. The result stores the copy, and may be run
+   * only once every entry before {@code position} is durable.
+   */
+  public Runnable prepareSnapshot(ProcedureLogPosition position, EngineState<S, C, E> ledger) {
+    var copy = new ByteArrayOutputStream();
     try {
-      return writeSnapshot(replica, SnapshotForm.FILE);
+      EngineSnapshotFormat.write(ledger, copy);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    boolean mayUseLog = domain.maySnapshotToLog(ledger.state());
+    return () -> write(position, copy::writeTo, mayUseLog);
+  }
+
+  private long write(
+      ProcedureLogPosition position, SnapshotForm.Content ledger, boolean mayUseLog) {
+    try {
+      return write(position, ledger, SnapshotForm.FILE);
     } catch (StorageException e) {
       // What is left of full disks is kept for the procedure log itself.
-      if (e.reason() == Reason.ALREADY_EXISTS
-          || storage.space().isFull()
-          || !domain.maySnapshotToLog(replica.ledger().state())) {
+      if (e.reason() == Reason.ALREADY_EXISTS || storage.space().isFull() || !mayUseLog) {
         throw e;
       }
       log.warn("Storage took no file for a snapshot, so it goes into a log: {}", e.getMessage());
-      return writeSnapshot(replica, SnapshotForm.LOG);
+      return write(position, ledger, SnapshotForm.LOG);
     }
   }
 
-  private long writeSnapshot(LogReplayer<S, C, E> replica, SnapshotForm form) {
-    ProcedureLogPosition position = replica.position();
+  private long write(
+      ProcedureLogPosition position, SnapshotForm.Content ledger, SnapshotForm form) {
     try {
       return form.write(
           storage,
@@ -72,7 +96,7 @@ public record ProcedureStore<S, C, E>(
             header.writeLong(position.entry());
             header.writeLong(position.index());
             header.writeUTF(position.writer());
-            EngineSnapshotFormat.write(replica.ledger(), blocks);
+            ledger.writeTo(blocks);
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -93,6 +117,14 @@ public record ProcedureStore<S, C, E>(
     layout.logs(storage).stream()
         .filter(generation -> generation < kept.generation())
         .forEach(generation -> storage.delete(layout.log(generation)));
+  }
+
+  /** Whether storage lists that snapshot, and every log from it up to the generation given. */
+  public boolean listsAllFrom(ProcedureLogPosition snapshot, long generation) {
+    List<Long> logs = layout.logs(storage);
+    return LongStream.rangeClosed(snapshot.generation(), generation).allMatch(logs::contains)
+        && layout.snapshotsOfEveryForm(storage).stream()
+            .anyMatch(it -> it.index() >= snapshot.index());
   }
 
   EngineSnapshot<S, C, E> empty() {

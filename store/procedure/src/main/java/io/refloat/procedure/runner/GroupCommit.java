@@ -90,13 +90,17 @@ final class GroupCommit<E> {
     }
   }
 
-  /** Appends even a batch of no records: its success is what shows that we are still active. */
-  void append(Batch<E> batch) {
+  /**
+   * Appends even a batch of no records: its success is what shows that we are still active. Returns
+   * the number of entries, in all logs, up to this one.
+   */
+  long append(Batch<E> batch) {
     appending.lock();
     try {
       send(batch);
       coreLastSentAt = lastSentAt;
       loggedClock = ledger.clock();
+      return nextIndex;
     } finally {
       appending.unlock();
     }

@@ -40,6 +40,8 @@ final class LeaderLoop<S, C, E> {
   private final GroupCommit<E> commits;
   private final Leader<S, C, E> leader;
   private final Metrics.Timer turns;
+  private final Snapshotter<S, C, E> snapshotter;
+  private final LogRescue<S, C, E> rescue;
 
   /** The ledger's clock less the environment's. */
   private final long clockOffset;
@@ -63,18 +65,21 @@ final class LeaderLoop<S, C, E> {
                 "refloat_procedure_turn_seconds",
                 "One turn of the coordinator's core, for which a recovery would wait.");
     this.clockOffset = claim.ledger().clock() - environment.nanos();
+    this.snapshotter = new Snapshotter<>(context, claim);
+    this.rescue = new LogRescue<>(context, claim, snapshotter);
   }
 
   /** Returns when the generation is over. {@code onActive} is called once the leader has begun. */
   void run(Consumer<Engine<S, C, E>> onActive, Runnable onInactive) throws InterruptedException {
     String ending = "its process is stopping";
     try (probe;
-        var snapshotter = new Snapshotter<>(context, claim)) {
+        snapshotter;
+        rescue) {
       var core =
           new ProcedureExecutor<>(
               claim.ledger(), leader, (where, bug) -> log.error("A bug in {}", where, bug));
-      ending = serve(core, snapshotter, onActive);
-      handOver(core, snapshotter);
+      ending = serve(core, onActive);
+      handOver(core);
       log.info("Generation {} has resigned: {}", claim.generation(), ending);
     } catch (StorageException e) {
       ending = "it cannot write its log (" + e.getMessage() + ")";
@@ -94,10 +99,7 @@ final class LeaderLoop<S, C, E> {
   }
 
   /** Works until there is a reason to resign, and returns it. */
-  private String serve(
-      ProcedureExecutor<S, C, E> core,
-      Snapshotter<S, C, E> snapshotter,
-      Consumer<Engine<S, C, E>> onActive)
+  private String serve(ProcedureExecutor<S, C, E> core, Consumer<Engine<S, C, E>> onActive)
       throws InterruptedException {
     try (var _ = new HeartbeatWriter(context, commits)) {
       begin(core);
@@ -107,12 +109,15 @@ final class LeaderLoop<S, C, E> {
       onActive.accept(inbox);
       while (inbox.resignation().isEmpty()) {
         long began = environment.nanos();
-        release(snapshotter);
+        release();
         core.setTime(clock(), environment.wallMicros());
         boolean workLeft = work(core);
         turns.record(environment.since(began));
         if (commits.hasRoom() && (core.hasOutput() || !untilHeartbeat().isPositive())) {
-          commits.append(core.takeBatch());
+          long index = commits.append(core.takeBatch());
+          if (!core.isBehind()) {
+            rescue.copyIfWanted(index);
+          }
         } else if (!workLeft) {
           signal.await(rest(core));
         }
@@ -163,11 +168,12 @@ final class LeaderLoop<S, C, E> {
     return core.batchBytes() < FULL_BATCH_BYTES;
   }
 
-  private void release(Snapshotter<S, C, E> snapshotter) {
+  private void release() {
     for (Batch<E> batch = commits.takeDurable(); batch != null; batch = commits.takeDurable()) {
       context.counters().recordsWritten.addAndGet(batch.records());
       context.counters().appends.incrementAndGet();
       snapshotter.onDurable(batch, commits.durableIndex());
+      rescue.onDurable(commits.durableIndex());
       if (!batch.effects().isEmpty()) {
         perform(batch);
       }
@@ -185,10 +191,9 @@ final class LeaderLoop<S, C, E> {
   }
 
   /** Logs what is left, and then fences the log, which tells the standbys not to wait. */
-  private void handOver(ProcedureExecutor<S, C, E> core, Snapshotter<S, C, E> snapshotter)
-      throws InterruptedException {
+  private void handOver(ProcedureExecutor<S, C, E> core) throws InterruptedException {
     commits.append(core.takeBatch());
-    for (release(snapshotter); !commits.isEmpty(); release(snapshotter)) {
+    for (release(); !commits.isEmpty(); release()) {
       signal.await(context.settings().heartbeat());
     }
     context.archive().storage().fenceLog(context.archive().layout().log(claim.generation()));

@@ -42,7 +42,7 @@ public record RunnerSettings(
 
   /** The defaults. */
   public static RunnerSettings named(String name) {
-    var layout = new ProcedureLogPaths(new StoragePath("procedures"));
+    var layout = ProcedureLogPaths.DEFAULT;
     var retention = Retention.within(Runtime.getRuntime().maxMemory());
     return new RunnerSettings(
         name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, true, retention);

@@ -3,12 +3,14 @@ package io.refloat.procedure.runner;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.log.DamagedLogException;
 import io.refloat.procedure.log.LogReplayer;
 import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.log.ProcedureStore;
 import io.refloat.storage.LogWriter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,10 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private volatile long dueAt;
   private volatile long durableIndex;
   private volatile boolean closed;
+  private volatile boolean hasMetDamage;
+
+  /** Where a restart would begin to read the log, once that is known. */
+  private volatile @Nullable ProcedureLogPosition newest;
 
   Snapshotter(Context<S, C, E> context, Claim<S, C, E> claim) {
     this.context = context;
@@ -62,6 +68,27 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     if (backlog.addAndGet(weight) >= dueAt) {
       due.raise();
     }
+  }
+
+  /** False if what a restart would read has proved damaged, or is no longer listed. Blocks. */
+  boolean hasItsSources() {
+    ProcedureLogPosition from = newest;
+    if (from == null || hasMetDamage) {
+      return !hasMetDamage;
+    }
+    return archive.listsAllFrom(from, generation) || !from.equals(newest);
+  }
+
+  /** Reads back a snapshot that was saved from memory, and drops all before it. */
+  void startAfresh() {
+    newest = null;
+    hasMetDamage = false;
+    backlog.set(Long.MAX_VALUE / 2);
+    due.raise();
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   @Override
@@ -102,6 +129,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
       if (catchUp(replica) && replica.position().index() > base.index()) {
         dueAt =
             recordsUntilNext(context.settings().snapshotEvery(), archive.writeSnapshot(replica));
+        newest = replica.position();
         context.counters().snapshotsWritten.incrementAndGet();
         if (context.settings().truncate()) {
           archive.dropBefore(base, generation, ownLog);
@@ -109,6 +137,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
       }
       return true;
     } catch (RuntimeException e) {
+      hasMetDamage = e instanceof DamagedLogException;
       if (!closed) {
         failures.increment();
         log.warn("A snapshot failed, so the procedure log goes on growing for now", e);

@@ -181,6 +181,40 @@ class StoreOnOldDisksTest {
         });
   }
 
+  @Test
+  void aCoordinatorReportsThatItsOwnLogIsLostAndSavesItsStateAnew() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          SegmentId segment = segmentInUse(store, "procedures/");
+          restartCoordinators(store);
+          client.admin().run(OperationRequest.flushTable("t"));
+          for (FileNodeHost node : holdersOf(store, segment)) {
+            node.kill();
+            node.durability.writeBack();
+            Files.delete(node.pathOf(segment));
+            node.start();
+          }
+          var violations = new ArrayList<String>();
+          for (int i = 0; i < 180; i++) {
+            violations.addAll(client.admin().check().getViolationsList());
+            simulation.driver().sleep(SECOND);
+          }
+          assertThat(violations).anyMatch(it -> it.startsWith("procedures/log/"));
+          assertThat(client.admin().check().getViolationsList()).isEmpty();
+
+          restartCoordinators(store);
+          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
+        });
+  }
+
+  private static void restartCoordinators(StoreOnFileService store) throws IOException {
+    for (String rack : StoreOnFileService.COORDINATOR_RACKS) {
+      store.kill(rack);
+    }
+    StoreOnFileService.COORDINATOR_RACKS.forEach(store::restart);
+  }
+
   private static String ownerOfTheShard(RefloatClient client) {
     return Objects.requireNonNull(client.admin().shards("t").getFirst().server()).getName();
   }
