@@ -320,3 +320,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |
 | CL6, CL17 | [A client did not report an operation that was lost](client-missed-a-lost-operation.md) | fixed |
 | N6 | [The loss of the coordinators' log went unnoticed until none could start](lost-procedure-log-went-unnoticed.md) | fixed |
+| CL7, CL8 | [The client's `close` waited for a callback, and pinned callbacks stopped every client](close-waited-for-a-callback.md) | fixed |
+| CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
+| CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
+| CN4 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |

@@ -14,7 +14,9 @@ The hook that drops the clone was added only once the clone had completed.
 
 ## Fix
 
-The hook is added first. It repeats the clone's request by its token and then submits the drop, which so queues behind the clone whether or not the first request had arrived. It waits for neither.
+The hook is added first. It repeats the clone's request by its token, waits for it, and then submits the drop.
+
+A first form did not wait, in the belief that the drop would queue behind the clone. The tester's program showed that it is refused while the table is not yet made. Our own test had passed, since it stops the command a little later.
 
 ## Tests
 
@@ -22,4 +24,4 @@ The hook is added first. It repeats the clone's request by its token and then su
 
 ## Cost
 
-A clone that nobody will read still opens before it is dropped.
+A clone that nobody will read still opens before it is dropped, and the command ends only then.

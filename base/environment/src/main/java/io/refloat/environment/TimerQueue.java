@@ -35,7 +35,7 @@ final class TimerQueue {
   private volatile long wakesAt = Long.MAX_VALUE;
 
   TimerQueue(ThreadFactory threads) {
-    thread = threads.newThread(this::runForEver);
+    thread = threads.newThread(() -> EndlessLoop.repeat(this::runOrAwaitFirst));
   }
 
   /** The action must not throw. */
@@ -51,19 +51,17 @@ final class TimerQueue {
     return () -> actions.remove(due);
   }
 
-  private void runForEver() {
-    while (true) {
-      wakesAt = Long.MAX_VALUE;
-      Map.Entry<Due, Runnable> first = actions.firstEntry();
-      long next = first == null ? Long.MAX_VALUE : first.getKey().nanos();
-      if (first == null || next > now()) {
-        wakesAt = next;
-        // An action may have left an interrupt behind, with which parking would not wait.
-        Thread.interrupted();
-        LockSupport.parkNanos(this, next - now());
-      } else if (actions.remove(first.getKey()) != null) {
-        first.getValue().run();
-      }
+  private void runOrAwaitFirst() {
+    wakesAt = Long.MAX_VALUE;
+    Map.Entry<Due, Runnable> first = actions.firstEntry();
+    long next = first == null ? Long.MAX_VALUE : first.getKey().nanos();
+    if (first == null || next > now()) {
+      wakesAt = next;
+      // An action may have left an interrupt behind, with which parking would not wait.
+      Thread.interrupted();
+      LockSupport.parkNanos(this, next - now());
+    } else if (actions.remove(first.getKey()) != null) {
+      first.getValue().run();
     }
   }
 

@@ -3,6 +3,7 @@ package io.refloat.environment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,6 +13,20 @@ import org.junit.jupiter.api.Test;
 
 class TimerQueueTest {
   private final TimerQueue alarms = new TimerQueue(TimerQueueTest::daemon);
+
+  @Test
+  void aFullHeapDoesNotEndItsThread() {
+    var later = new CompletableFuture<Boolean>();
+
+    alarms.add(
+        0,
+        () -> {
+          throw new OutOfMemoryError();
+        });
+    alarms.add(0, () -> later.complete(true));
+
+    assertThat(later).succeedsWithin(Duration.ofSeconds(10));
+  }
 
   @Test
   void actionsRunInOrderOfTimeNeverEarlyAndNotOnceCancelled() {

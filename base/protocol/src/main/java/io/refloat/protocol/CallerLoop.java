@@ -14,6 +14,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
+import io.refloat.environment.EndlessLoop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -123,15 +124,16 @@ final class CallerLoop extends AbstractScheduledEventExecutor implements IoEvent
 
   private void runUnlessLent() {
     ownThread = Thread.currentThread();
-    while (true) {
-      safeExecute(() -> runWhile(() -> !lent));
-      while (lent) {
-        LockSupport.parkNanos(this, LOAN_NANOS);
-        if (!streak.isRecent()) {
-          takeBack();
-        }
-      }
-    }
+    EndlessLoop.repeat(
+        () -> {
+          safeExecute(() -> runWhile(() -> !lent));
+          while (lent) {
+            LockSupport.parkNanos(this, LOAN_NANOS);
+            if (!streak.isRecent()) {
+              takeBack();
+            }
+          }
+        });
   }
 
   /** Whoever makes {@code wanted} false then wakes the loop. */

@@ -6,9 +6,10 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the futures that the application was given, so that no callback holds up a network
@@ -16,10 +17,19 @@ import org.jspecify.annotations.Nullable;
  * as it is blocked or behind. See journal/bugs/blocking-call-in-a-callback.md.
  */
 final class CallbackThreads implements Executor {
+  private static final String THREAD_NAME = "refloat-callbacks";
   private static final Duration LONGEST_WAIT = Duration.ofMillis(5);
 
   /** Java 17 has no cheap threads, so one is kept between bursts. */
   private static final Duration KEPT_IDLE = Duration.ofSeconds(1);
+
+  /** Work that completes a future, and then runs its callbacks. */
+  record Completion(Future<?> future, Runnable work) implements Runnable {
+    @Override
+    public void run() {
+      work.run();
+    }
+  }
 
   private record Task(Runnable work, long queuedNanos) {}
 
@@ -29,7 +39,9 @@ final class CallbackThreads implements Executor {
   private final AtomicBoolean hasThread = new AtomicBoolean();
   private final AtomicBoolean watched = new AtomicBoolean();
   private final AtomicLong finished = new AtomicLong();
-  private volatile @Nullable Thread closer;
+  private final AtomicInteger threadsYetToBegin = new AtomicInteger();
+  private final Queue<Runnable> dueAtClose = new ConcurrentLinkedQueue<>();
+  private volatile boolean isClosing;
 
   CallbackThreads(Environment environment) {
     this.environment = environment;
@@ -39,31 +51,46 @@ final class CallbackThreads implements Executor {
   /** The work must not throw, and completing a future never does. */
   @Override
   public void execute(Runnable work) {
-    if (Thread.currentThread().equals(closer)) {
-      work.run();
-      return;
-    }
     tasks.add(new Task(work, environment.nanos()));
+    if (isClosing) {
+      dueAtClose.add(work);
+    }
     news.raise();
     if (hasThread.compareAndSet(false, true)) {
-      environment.start("refloat-callbacks", this::runUntilIdle);
+      start(this::runUntilIdle);
     }
     watch(1);
   }
 
   /**
    * What {@code closing} completes is complete when this returns, since the process may then end.
+   * Its callbacks may still be running, as they may wait for anything.
    */
-  void completeHere(Runnable closing) {
-    closer = Thread.currentThread();
+  void awaitCompletionsOf(Runnable closing) {
+    isClosing = true;
+    tasks.forEach(task -> dueAtClose.add(task.work));
+    closing.run();
+    isClosing = false;
     try {
-      closing.run();
-    } finally {
-      closer = null;
+      for (Runnable work = dueAtClose.poll(); work != null; work = dueAtClose.poll()) {
+        // Whoever waits on the future itself is woken only after its later callbacks have run.
+        while (work instanceof Completion it && !it.future.isDone()) {
+          environment.sleep(Duration.ofMillis(1));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
-      task.work.run();
-    }
+  }
+
+  private void start(Runnable work) {
+    Runnable counted =
+        () -> {
+          threadsYetToBegin.decrementAndGet();
+          work.run();
+        };
+    threadsYetToBegin.incrementAndGet();
+    environment.start(THREAD_NAME, counted);
   }
 
   private void runUntilIdle() {
@@ -109,8 +136,14 @@ final class CallbackThreads implements Executor {
           boolean late =
               oldest != null && environment.since(oldest.queuedNanos).compareTo(LONGEST_WAIT) >= 0;
           int started = late ? (int) tasks.stream().limit(helpers).count() : 0;
+          // Cheap threads share a few carriers, and cannot begin while callbacks hold them all.
+          boolean lacksCarriers = threadsYetToBegin.get() > 0;
           for (int i = 0; i < started; i++) {
-            environment.start("refloat-callbacks", this::runAll);
+            if (lacksCarriers) {
+              environment.startDedicated(THREAD_NAME, this::runAll);
+            } else {
+              start(this::runAll);
+            }
           }
           watched.set(false);
           watch(started > 0 && finished.get() == finishedBefore ? 2 * started : 1);

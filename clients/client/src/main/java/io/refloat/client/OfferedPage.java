@@ -3,8 +3,8 @@ package io.refloat.client;
 import io.refloat.environment.Callbacks;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Map;
 import java.util.RandomAccess;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -27,7 +27,10 @@ final class OfferedPage {
   }
 
   private final Stage<List<Row>> first = new Stage<>();
-  private final Set<Stage<?>> givenUp = ConcurrentHashMap.newKeySet();
+
+  /** Each with the thread that gave it up. */
+  private final Map<Stage<?>, Thread> givenUp = new ConcurrentHashMap<>();
+
   private volatile boolean wasRead;
 
   OfferedPage(CompletableFuture<List<Row>> page, Executor callbacks) {
@@ -40,13 +43,19 @@ final class OfferedPage {
   }
 
   Fate fate() {
-    if (wasRead) {
-      // A stage that is still at work may be the very one that asks for the next page.
-      return givenUp.stream().allMatch(it -> it.equals(first) || !it.isDone())
-          ? Fate.TAKEN
-          : Fate.UNKNOWN;
+    if (!wasRead) {
+      return first.isDone() && givenUp.isEmpty() ? Fate.TAKEN : Fate.NOT_TAKEN;
     }
-    return first.isDone() && givenUp.isEmpty() ? Fate.TAKEN : Fate.NOT_TAKEN;
+    // A stage that another thread only polls may be the very one that asks for the next page.
+    return givenUp.entrySet().stream()
+            .anyMatch(it -> it.getKey().isDone() || it.getValue().equals(Thread.currentThread()))
+        ? Fate.UNKNOWN
+        : Fate.TAKEN;
+  }
+
+  /** So that no stage gets the rows of an offer that another has replaced. */
+  void withdraw() {
+    first.cancel(false);
   }
 
   private final class Rows extends AbstractList<Row> implements RandomAccess {
@@ -74,7 +83,9 @@ final class OfferedPage {
     }
   }
 
-  /** It is given up by a wait that ends in vain, until one succeeds, or by being completed. */
+  /**
+   * It is given up by a wait that ends in vain, until it is claimed again, or by being completed.
+   */
   private final class Stage<T> extends CompletableFuture<T> {
     private volatile boolean isOverruled;
 
@@ -84,7 +95,13 @@ final class OfferedPage {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
+      claim();
       return new Stage<>();
+    }
+
+    @Override
+    public T getNow(T ifAbsent) {
+      return isDone() ? join() : ifAbsent;
     }
 
     @Override
@@ -92,7 +109,7 @@ final class OfferedPage {
       try {
         return received(super.get());
       } catch (InterruptedException e) {
-        givenUp.add(this);
+        givenUp.put(this, Thread.currentThread());
         throw e;
       }
     }
@@ -103,7 +120,7 @@ final class OfferedPage {
       try {
         return received(super.get(timeout, unit));
       } catch (InterruptedException | TimeoutException e) {
-        givenUp.add(this);
+        givenUp.put(this, Thread.currentThread());
         throw e;
       }
     }
@@ -134,15 +151,19 @@ final class OfferedPage {
     private void overrule() {
       if (!isDone()) {
         isOverruled = true;
-        givenUp.add(this);
+        givenUp.put(this, Thread.currentThread());
       }
     }
 
     private T received(T value) {
+      claim();
+      return value;
+    }
+
+    private void claim() {
       if (!isOverruled) {
         givenUp.remove(this);
       }
-      return value;
     }
   }
 }

@@ -135,8 +135,11 @@ public final class RefloatClient implements AutoCloseable {
   /** Fails the requests that are still outstanding. */
   @Override
   public void close() {
-    callbacks.completeHere(router::close);
-    coordinator.close();
-    network.close();
+    callbacks.awaitCompletionsOf(
+        () -> {
+          router.close();
+          coordinator.close();
+          network.close();
+        });
   }
 }

@@ -154,13 +154,15 @@ public class RefloatException extends RuntimeException {
         future,
         (value, failure) ->
             completer.execute(
-                () -> {
-                  if (failure == null) {
-                    translated.complete(result.apply(value));
-                  } else {
-                    translated.completeExceptionally(from(failure, changes));
-                  }
-                }));
+                new CallbackThreads.Completion(
+                    translated,
+                    () -> {
+                      if (failure == null) {
+                        translated.complete(result.apply(value));
+                      } else {
+                        translated.completeExceptionally(from(failure, changes));
+                      }
+                    })));
     return translated;
   }
 

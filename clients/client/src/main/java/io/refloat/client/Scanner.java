@@ -92,8 +92,13 @@ public final class Scanner implements Iterable<Row> {
    * The next rows, or none at the end. Call it again only once the last call has completed. If that
    * failed, timed out or was cancelled, or a wait for it ended in vain, this one has its rows.
    *
-   * <p>If a later stage has read the rows, and a wait for that stage ended in vain, the scanner
-   * cannot tell whether they were kept. It fails with {@code ABORTED} until such a wait succeeds.
+   * <p>If a later stage has read the rows, and a wait for them or for that stage ended in vain, the
+   * scanner cannot tell whether they were kept. It fails with {@code ABORTED} until such a wait
+   * succeeds.
+   *
+   * <p>It sees only waits on this future and on stages that were made from it. If you pass the
+   * future to another, as by {@code allOf} or from inside {@code thenCompose}, and a wait for that
+   * one times out, wait for it again.
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
     try {
@@ -138,6 +143,7 @@ public final class Scanner implements Iterable<Row> {
                     RefloatException.Effect.NONE,
                     "the scanner cannot tell whether its last page was kept: wait again for the stage that read it, or begin a new scan");
           };
+      offer.withdraw();
       offer = null;
     }
     if (pending != null && !pending.isCompletedExceptionally()) {

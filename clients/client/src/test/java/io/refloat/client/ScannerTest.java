@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
@@ -29,6 +30,62 @@ class ScannerTest {
   /** Row "c" has five columns and the others one. A reply holds one row, and two of its columns. */
   private static final List<String> CELLS =
       List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
+
+  @Test
+  void aPageThatOnlyASideStageHasReadIsNotSkipped() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var page = scanner.nextPageAsync();
+          var counted = page.thenApply(List::size);
+          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          counted.join();
+
+          assertThatThrownBy(scanner.nextPageAsync()::join).hasMessageContaining("cannot tell");
+
+          assertThat(page.thenApply(List::copyOf).join()).doesNotContain(scanner.iterator().next());
+        });
+  }
+
+  @Test
+  void norIsOneWhoseStageIsStillAtWork() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var read = scanner.nextPageAsync().thenApply(List::copyOf);
+          var slow = read.thenCompose(_ -> new CompletableFuture<>());
+          read.join();
+          assertThatThrownBy(() -> slow.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+
+          assertThatThrownBy(scanner.nextPageAsync()::join).hasMessageContaining("cannot tell");
+        });
+  }
+
+  @Test
+  void aStageAsksForTheNextPageThoughAnotherThreadPollsForItsEnd() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var first = scanner.nextPageAsync().thenApply(List::copyOf);
+          var second = first.thenCompose(_ -> scanner.nextPageAsync());
+          assertThatThrownBy(() -> second.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+
+          assertThat(second.join()).isNotEmpty().doesNotContainAnyElementsOf(first.join());
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CN4", failsWith = "but was: [\"b1\"")
+  void aPageThatWasOnlyPassedToAFutureOfTheCallersOwnComesAgain() {
+    afterGivingUpAPage(
+        scanner ->
+            CompletableFuture.completedFuture(1)
+                .thenCompose(_ -> scanner.nextPageAsync())
+                .completeExceptionally(new TimeoutException()));
+  }
 
   @Test
   void aScanGoesOnWhereItWasWhenItsServerIsLost() {

@@ -153,7 +153,7 @@ final class MapWatches {
             } else if (copies.get() > 1) {
               start(end());
             } else {
-              environment.start("update-maps", () -> heard(reply));
+              environment.startDedicated("update-maps", () -> heard(reply));
             }
           });
     }

@@ -75,7 +75,7 @@ final class ShardMapWatcher {
     if (news == null) {
       failed(askedBelow, Status.fromThrowable(Objects.requireNonNull(failure)).getCode());
     } else if (news.pages().stream().mapToLong(ByteString::size).sum() > MOST_BYTES_IN_PLACE) {
-      environment.start("update-map", () -> apply(askedBelow, news));
+      environment.startDedicated("update-map", () -> apply(askedBelow, news));
     } else {
       apply(askedBelow, news);
     }

@@ -27,6 +27,7 @@ final class TablePin {
   // Guarded by this.
   private boolean isGuessRefuted;
   private int guessesInFlight;
+  private boolean guessMayHaveApplied;
 
   /** With 0, any table will do until one has answered. */
   TablePin(long tableId, Map<Long, KnownFamilies> latest) {
@@ -61,6 +62,7 @@ final class TablePin {
   /** Whether it was answered, refused or lost. An answer is first {@linkplain #accept accepted}. */
   void ended(Attempt attempt) {
     if (!isAnswered) {
+      noteDoubt(attempt);
       uncount(attempt);
     }
   }
@@ -76,12 +78,14 @@ final class TablePin {
   /** Takes in a {@code FAMILIES_CHANGED}, and says whether the next attempt will know more. */
   synchronized boolean learn(Attempt refused, Refusal refusal) {
     uncount(refused);
-    var news = KnownFamilies.of(refused.tableId(), refusal.getFamilies());
-    if (refusal.hasFamilies() && news.isNewerThan(families)) {
-      share(news);
+    if (refusal.hasFamilies()) { // only one refusal of a call has them
+      share(KnownFamilies.of(refused.tableId(), refusal.getFamilies()));
+    }
+    KnownFamilies news = latest.get(refused.tableId());
+    if (news != null && news.isNewerThan(families)) {
       // An answer that is still on its way may come from a family that has gone since.
       isGuessRefuted = guessesInFlight > 0 && !news.hasAllOf(families);
-      if (isAnswered) {
+      if (isAnswered || guessMayHaveApplied) {
         families = families.followedBy(news);
       } else if (!isGuessRefuted) {
         families = news;
@@ -94,10 +98,18 @@ final class TablePin {
     long table = attempt.tableId();
     if (!isAnswered && families.table() != table) {
       families = latest.getOrDefault(table, KnownFamilies.unnamed(table, 0));
+      guessMayHaveApplied = false;
     }
     attempt.isGuess = !isGuessRefuted;
     guessesInFlight += attempt.isGuess ? 1 : 0;
     return families;
+  }
+
+  /** The request's other attempts that are still in flight count as in doubt too. */
+  private synchronized void noteDoubt(Attempt ended) {
+    Request request = ended.request;
+    guessMayHaveApplied |=
+        ended.isGuess && request.mayHaveApplied() && request.inDoubt >= request.inFlight;
   }
 
   private synchronized void uncount(Attempt attempt) {

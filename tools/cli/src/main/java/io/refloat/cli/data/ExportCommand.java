@@ -71,8 +71,13 @@ public final class ExportCommand extends ClientCommand {
     OperationRequest cloning =
         OperationRequest.cloneTable(snapshot, clone).withMaxAge(Duration.ZERO).withToken(clone);
     OperationRequest drop = OperationRequest.dropTable(clone).purging().withToken("drop-" + clone);
-    // The clone's request may be on its way. Once it is repeated, the drop queues behind it.
-    var ifInterrupted = new Thread(() -> List.of(cloning, drop).forEach(admin::submit));
+    // A table that is still being made cannot be dropped. The token makes this the same clone.
+    var ifInterrupted =
+        new Thread(
+            () -> {
+              admin.run(cloning);
+              admin.submit(drop);
+            });
     Runtime.getRuntime().addShutdownHook(ifInterrupted);
     long cells;
     try {

@@ -91,7 +91,9 @@ class StoreOnOldDisksTest {
             store.kill(coordinator);
             store.restart(coordinator);
           }
+          assertThat(writer.admin().status().getReportedLosses()).isOne();
           abandonTheOnlyLoss(simulation, writer, StorageLayout.SERVER_LOGS);
+          assertThat(writer.admin().status().getReportedLosses()).isZero();
           assertThat(writer.table("t").get("new")).isEmpty();
           assertThat(reader.table("t").get("old")).isPresent();
         });

@@ -1,0 +1,16 @@
+package io.refloat.environment;
+
+/** For a thread that a whole process needs, and that an application's full heap must not end. */
+public final class EndlessLoop {
+  private EndlessLoop() {}
+
+  public static void repeat(Runnable round) {
+    while (true) {
+      try {
+        round.run();
+      } catch (OutOfMemoryError passing) {
+        Thread.onSpinWait(); // even to log it would take memory
+      }
+    }
+  }
+}
