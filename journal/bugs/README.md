@@ -37,7 +37,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
-| ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | open |
+| ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 
 ## Fixed
 
@@ -324,3 +324,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
 | CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
 | CN4 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
+| ST3 | [A seal on full disks needed room for a whole segment](seal-needed-room-for-a-whole-segment.md) | fixed |
+| ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
+| ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed |
+| SR2, SR3, ST5, ST15 | [Tries with a fixed time never ended on slow disks and links](slow-storage-was-taken-for-dead.md) | fixed |

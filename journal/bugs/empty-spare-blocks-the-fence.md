@@ -1,6 +1,6 @@
 # An empty spare on two absent nodes blocks the fence
 
-Id: ST4. Status: open.
+Id: ST4. Status: fixed for five file nodes or more.
 
 Found by: an independent test of the file service at `67bf8071`.
 
@@ -13,9 +13,24 @@ Two of eight file nodes stay down after a power cut. They have none of a log's e
 
 A writer enters a widely spread spare without telling anybody. The one copy that answers is empty, but may be on an old disk.
 
-## Cures, none of which has been built
+## The fix
+
+Each such spare names up to four other file nodes as its *keepers*. Before the writer sends anything there, the catalog or all keepers but one note that it is entered, whichever is first.
+The note is an acknowledged length of 0, so it is saved and passed on to the catalog as lengths are. A sealer that hears one empty copy, and then two keepers without a note, seals the spare as empty unless the catalog has heard otherwise.
+`spare.pml` checks that, and finds each of five mistakes. The test was seen to fail without the fix. `aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither` guards the other side.
+
+## What else was weighed
 
 - To seal it as empty if no length is on record would lose the first quarter of a second in a segment to one old disk.
 - To register every spare as unused would make every move wait for the catalog.
-- Each spare could name three other nodes. Before its first acknowledgement there, the writer would have two of them, or the catalog, keep the length. One empty copy and two of those nodes would then prove that nothing was acknowledged.
-  This seems right. It costs a sync at each move, and needs a change of `segment.pml` first.
+- With two keepers of three, a sealer could not do without two racks of four.
+- A single keeper was tried on four file nodes. It is the very node that the writer is leaving, so the log stopped with the catalog, and `HintTest.aLogDoesNotLeaveASlowNodeForThatRack` failed.
+
+## What it cost
+
+A move away from a slow copy waits for one more round of syncs, and each move makes one more change in the catalog. A planned move holds up no append.
+
+## What is left
+
+With four file nodes, a log goes on with three while the fourth and the catalog are away. If two of the three then stay down and the third has an old disk, all that is in reach looks as if the spare had never been entered.
+So either such a log must stop with the catalog, or its fence must wait. It waits, as the marked test `soItIsIfTheyAreHalfOfAllFileNodes` shows.

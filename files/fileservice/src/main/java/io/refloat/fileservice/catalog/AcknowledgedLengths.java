@@ -165,7 +165,8 @@ final class AcknowledgedLengths {
       SegmentId id = SegmentId.of(report.getSegment());
       long length = CatalogWire.length(report.getLength());
       switch (namespace.segment(id)) {
-        case Open open when open.acknowledged() < length -> remember(id, length);
+        case Open open when open.acknowledged() < length || !open.keepers().isEmpty() ->
+            remember(id, length);
         case Open _, Sealed _ -> settled.add(report);
         case null -> {
           // A leader that has been deposed may never have heard of it.

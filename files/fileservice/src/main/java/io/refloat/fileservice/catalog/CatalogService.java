@@ -189,7 +189,7 @@ public final class CatalogService {
                   .leader()
                   .orElseThrow(
                       Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
-          return network.call(leader, method, request, settings.timeouts().call());
+          return network.call(leader, method, request, settings.timeouts().storageOutage());
         });
   }
 

@@ -53,16 +53,21 @@ final class CopyMaker {
    * durable} is {@code UNAVAILABLE}.
    */
   List<FileNodeInfo> spread(SegmentId segment, long length, List<FileNodeInfo> holders) {
-    return new CopySpreader(nodes, segment, length, holders, false).run();
+    return new CopySpreader(nodes, segment, length, holders, false, false).run();
   }
 
   /**
    * The same until two have it. The nodes with {@code shorter} copies get a head start, since they
-   * need fetch only what they lack.
+   * need fetch only what they lack. Slow and far nodes are waited for, unless the sealer {@code
+   * hasFallback}.
    */
   List<FileNodeInfo> spreadForSeal(
-      SegmentId segment, long length, List<FileNodeInfo> holders, List<FileNodeInfo> shorter) {
-    var spreader = new CopySpreader(nodes, segment, length, holders, true);
+      SegmentId segment,
+      long length,
+      List<FileNodeInfo> holders,
+      List<FileNodeInfo> shorter,
+      boolean hasFallback) {
+    var spreader = new CopySpreader(nodes, segment, length, holders, true, hasFallback);
     spreader.beginWith(shorter);
     return spreader.run();
   }
@@ -95,6 +100,7 @@ final class CopyMaker {
     private final List<Grant> grants = new ArrayList<>();
     private Duration quickest = Duration.ZERO;
     private int repeats;
+    private final Duration forFirstAsk = nodes.creations().timeout();
 
     /** The failure of a repeat is no news, or it would put off the next repeat. */
     private long newsNanos = startNanos;
@@ -108,6 +114,9 @@ final class CopyMaker {
     OpenSegment run() {
       if (placement.spreadOf(placement.candidates(allowed)).copies() >= CopyPlacement.MIN_COPIES) {
         gather();
+        nodes
+            .creations()
+            .ended(environment.since(startNanos), hasEnough() && purpose != Purpose.FILE);
       }
       var segment =
           new OpenSegment(
@@ -115,7 +124,8 @@ final class CopyMaker {
               List.copyOf(grants),
               placement.spreadOf(grants.stream().map(Grant::node)),
               environment.nanos(),
-              false);
+              false,
+              List.of());
       if (grants.size() < CopyPlacement.MIN_COPIES) {
         discard(segment);
         throw new StorageException(
@@ -228,7 +238,7 @@ final class CopyMaker {
               .setNode(ask.node.name())
               .setSegment(id.toProto())
               .setForLog(purpose != Purpose.FILE);
-      Duration timeout = ask.repeat == 0 ? nodes.timeouts().diskCall() : nodes.timeouts().late();
+      Duration timeout = ask.repeat == 0 ? forFirstAsk : nodes.timeouts().late();
       answers.expect(
           ask, nodes.call(ask.node, CopiesGrpc.getCreateMethod(), request.build(), timeout));
     }

@@ -110,11 +110,11 @@ record CopyPlacement(NodeDirectory nodes) {
     boolean desperate = !isDurable(chosen);
     Predicate<FileNodeInfo> worthTrying =
         node -> space.takesLastCopy(node) || (desperate && !space.isFull(node));
-    return bestOf(nodes.all().stream().filter(allowed.and(worthTrying)), chosen);
+    return bestOf(nodes.unretired().filter(allowed.and(worthTrying)), chosen);
   }
 
-  private Optional<FileNodeInfo> bestOf(
-      Stream<FileNodeInfo> candidates, List<FileNodeInfo> chosen) {
+  /** The candidate that is farthest from {@code chosen}. */
+  Optional<FileNodeInfo> bestOf(Stream<FileNodeInfo> candidates, List<FileNodeInfo> chosen) {
     List<String> taken = chosen.stream().map(FileNodeInfo::name).toList();
     List<String> racks = chosen.stream().map(FileNodeInfo::rack).toList();
     return candidates
@@ -138,7 +138,7 @@ record CopyPlacement(NodeDirectory nodes) {
   boolean isDurable(List<FileNodeInfo> holders) {
     Spread spread = spreadOf(holders);
     return spread.copies() >= MIN_COPIES
-        && (spread.racks() > 1 || spreadOf(nodes.all()).racks() < COPIES)
+        && (spread.racks() > 1 || spreadOf(nodes.unretired()).racks() < COPIES)
         && (spread.zones() > 1 || nodes.topology().zones() < COPIES);
   }
 
@@ -146,7 +146,7 @@ record CopyPlacement(NodeDirectory nodes) {
    * Whether it has fewer copies, racks or zones than the cluster could give it with every node up.
    */
   boolean isNarrow(Spread spread) {
-    return spread.isBelow(spreadOf(nodes.all()));
+    return spread.isBelow(spreadOf(nodes.unretired()));
   }
 
   /** The best spread that allowed nodes in good standing could give. */

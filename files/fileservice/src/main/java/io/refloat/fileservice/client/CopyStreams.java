@@ -32,6 +32,7 @@ final class CopyStreams implements CopyStream.Observer {
   private FrameRange stored = FrameRange.EMPTY;
   private FrameRange announced = FrameRange.EMPTY;
   private long progressAtNanos;
+  private long lastDelayNanos;
 
   private static final class Batch {
     final FrameRange through;
@@ -138,6 +139,7 @@ final class CopyStreams implements CopyStream.Observer {
     while (!inFlight.isEmpty()
         && !streams.isEmpty()
         && copiesWith(inFlight.getFirst()) == streams.size()) {
+      lastDelayNanos = now - inFlight.getFirst().sentAtNanos;
       stored = inFlight.removeFirst().through;
     }
     if (!inFlight.isEmpty()) {
@@ -191,6 +193,11 @@ final class CopyStreams implements CopyStream.Observer {
         .filter(stream -> !oldest.isStoredBy(stream))
         .map(CopyStream::node)
         .toList();
+  }
+
+  /** How long the last batch that all copies have stored took. */
+  Duration lastDelay() {
+    return Duration.ofNanos(lastDelayNanos);
   }
 
   /** Whether batches are in flight, and for {@code time} no copy has been first to store one. */

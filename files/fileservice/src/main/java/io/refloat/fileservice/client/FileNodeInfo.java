@@ -15,7 +15,8 @@ record FileNodeInfo(
     boolean alive,
     boolean writable,
     boolean tight,
-    StorageSpace space) {
+    StorageSpace space,
+    boolean retired) {
 
   /** One that is far from full. */
   FileNodeInfo(
@@ -26,7 +27,7 @@ record FileNodeInfo(
       boolean alive,
       boolean writable,
       boolean tight) {
-    this(name, rack, address, boot, alive, writable, tight, StorageSpace.AMPLE);
+    this(name, rack, address, boot, alive, writable, tight, StorageSpace.AMPLE, false);
   }
 
   static FileNodeInfo of(NodeInfo info) {
@@ -38,7 +39,8 @@ record FileNodeInfo(
         info.getAlive(),
         info.getWritable() && info.getRetirement() == Retirement.IN_SERVICE,
         info.getTight(),
-        NodeSpace.decode(info));
+        NodeSpace.decode(info),
+        info.getRetirement() == Retirement.RETIRED);
   }
 
   boolean isWorking() {

@@ -88,7 +88,7 @@ final class FreeSpace {
       log.atLevel(level == Level.AVAILABLE ? INFO : WARN).log("Shared storage is now {}", level);
     }
     hasAssessed = true;
-    List<FileNodeInfo> all = List.copyOf(view.byName().values());
+    List<FileNodeInfo> all = view.byName().values().stream().filter(it -> !it.retired()).toList();
     long unflushed = unflushedBytes(working);
     boolean isForWantOfNodes =
         levelAmong(all).compareTo(level) < 0

@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,7 @@ final class NodeDirectory implements AutoCloseable {
   private final RandomGenerator ids;
   private final Timeouts timeouts;
   private final PeerHealth health;
+  private final RetryPatience.Tries creations;
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final FreeSpace freeSpace;
   private final NodeClocks clocks = new NodeClocks(this);
@@ -69,6 +72,7 @@ final class NodeDirectory implements AutoCloseable {
     this.patience = patience;
     this.ids = environment.secureRandom();
     this.timeouts = timeouts;
+    this.creations = new RetryPatience(timeouts.diskCall(), timeouts.patience().longest()).tries();
     this.health = new PeerHealth(environment, timeouts);
     this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
     this.refresher = environment.start("file-node-directory", this::keepFresh);
@@ -94,6 +98,11 @@ final class NodeDirectory implements AutoCloseable {
     return health;
   }
 
+  /** Of making the copies of a new segment, which for a log takes two syncs. */
+  RetryPatience.Tries creations() {
+    return creations;
+  }
+
   FreeSpace freeSpace() {
     return freeSpace;
   }
@@ -104,6 +113,11 @@ final class NodeDirectory implements AutoCloseable {
 
   Collection<FileNodeInfo> all() {
     return view().byName().values();
+  }
+
+  /** Those that may hold copies, dead or alive. The catalog refuses any copy on the others. */
+  Stream<FileNodeInfo> unretired() {
+    return all().stream().filter(node -> !node.retired());
   }
 
   Topology topology() {

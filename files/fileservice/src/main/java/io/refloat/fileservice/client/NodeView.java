@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -53,7 +54,8 @@ record NodeView(
         reply.getNodesCount() > 0 ? topologyOf(nodes.values()) : topology);
   }
 
-  private static Topology topologyOf(Collection<FileNodeInfo> nodes) {
+  private static Topology topologyOf(Collection<FileNodeInfo> all) {
+    List<FileNodeInfo> nodes = all.stream().filter(node -> !node.retired()).toList();
     return Topology.of(
         nodes.stream().map(FileNodeInfo::rack),
         nodes.stream().filter(FileNodeInfo::alive).map(FileNodeInfo::rack));

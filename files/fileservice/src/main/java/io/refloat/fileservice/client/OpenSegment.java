@@ -11,12 +11,30 @@ import java.util.List;
  * A segment whose copies exist, with the tokens that let its maker append to them.
  *
  * @param unused whether the catalog takes it for empty, and so must be told before anything is sent
+ * @param keepers if there are any, they or the catalog must be told first: see {@link SpareKeepers}
  */
 record OpenSegment(
-    SegmentId id, List<Grant> grants, Spread spread, long madeAtNanos, boolean unused) {
+    SegmentId id,
+    List<Grant> grants,
+    Spread spread,
+    long madeAtNanos,
+    boolean unused,
+    List<String> keepers) {
 
-  OpenSegment withUnused(boolean mark) {
-    return new OpenSegment(id, grants, spread, madeAtNanos, mark);
+  OpenSegment asUnused() {
+    return new OpenSegment(id, grants, spread, madeAtNanos, true, List.of());
+  }
+
+  OpenSegment keptBy(List<String> nodes) {
+    return new OpenSegment(id, grants, spread, madeAtNanos, false, nodes);
+  }
+
+  OpenSegment entered() {
+    return keptBy(List.of());
+  }
+
+  boolean needsClaim() {
+    return unused || !keepers.isEmpty();
   }
 
   /** One node's leave to append. */
@@ -27,7 +45,7 @@ record OpenSegment(
   }
 
   Segment toProto() {
-    var segment = Segment.newBuilder().setId(id.toProto()).setUnused(unused);
+    var segment = Segment.newBuilder().setId(id.toProto()).setUnused(unused).addAllKeepers(keepers);
     grants.forEach(
         grant ->
             segment.addCopies(Copy.newBuilder().setNode(grant.node.name()).setToken(grant.token)));

@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.SerialTask;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.fileservice.client.PeerHealth.Cost;
@@ -13,6 +14,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,13 +80,17 @@ final class ReplicatedLogWriter implements LogWriter {
 
   // The step's own.
   private @Nullable CopyStreams current;
-  private @Nullable Claim claim;
+  private final List<Claim> claims = new ArrayList<>();
   private List<FileNodeInfo> culprits = List.of();
+  private final RetryPatience patience;
+  private int silentMoves;
+  private Duration longestSilence;
   private boolean wasBusy;
   private boolean wasLate;
 
-  /** A spare that is next, once the catalog has granted it. Until then the writer stays put. */
-  private record Claim(OpenSegment spare, CompletableFuture<Optional<OpenSegment>> granted) {}
+  /** A spare that is next, once that is granted. Until then the writer stays put. */
+  private record Claim(
+      OpenSegment spare, CompletableFuture<Optional<OpenSegment>> granted, long madeAtNanos) {}
 
   /** Starts writing a log that has just been created. */
   ReplicatedLogWriter(
@@ -94,6 +100,8 @@ final class ReplicatedLogWriter implements LogWriter {
     this.names = names;
     this.self = self;
     this.stallLimit = stallLimit;
+    this.longestSilence = nodes.timeouts().stall();
+    this.patience = new RetryPatience(longestSilence, longestSilence.multipliedBy(4));
     this.steps = new SerialTask(nodes.network().afterTurn(environment), this::stepOrEnd);
     this.spares = new SpareSegments(nodes);
     this.tokens = new TokenChecks(nodes);
@@ -195,9 +203,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private void end(StorageException why) {
     queue.fail(why);
     leave();
-    if (claim != null) {
-      allocator.seal(claim.spare, FrameRange.EMPTY);
-    }
+    claims.forEach(claim -> allocator.seal(claim.spare, FrameRange.EMPTY));
     allocator.stop();
     ended.complete(null);
   }
@@ -206,15 +212,13 @@ final class ReplicatedLogWriter implements LogWriter {
     if (current != null) {
       acknowledge(current);
     }
-    if (claim != null && claim.granted.isDone()) {
-      Optional<OpenSegment> granted = claim.granted.join();
-      claim = null;
-      granted.ifPresent(this::moveTo);
+    if (!claims.isEmpty()) {
+      followClaims();
     }
-    if (current != null && claim == null) {
+    if (current != null && claims.isEmpty()) {
       moveIfDue(current);
     }
-    if (current == null && claim == null) {
+    if (current == null && claims.isEmpty()) {
       spares.takeAvoiding(culprits).ifPresent(this::moveTo);
     }
     if (current != null) {
@@ -225,6 +229,35 @@ final class ReplicatedLogWriter implements LogWriter {
     if (busy || (current != null && current.hasNewsForFollowers())) {
       keepTicking();
     }
+  }
+
+  private void followClaims() {
+    for (Claim claim : List.copyOf(claims)) {
+      if (claim.granted.isDone()) {
+        claims.remove(claim);
+        claim.granted.join().ifPresent(this::moveTo);
+      }
+    }
+    if (!claims.isEmpty()
+        && environment.since(claims.getLast().madeAtNanos).compareTo(nodes.timeouts().late()) > 0) {
+      moveWithoutCatalog();
+    }
+  }
+
+  /** A claim is late, so the catalog may be away. The claim stands, in case it is not. */
+  private void moveWithoutCatalog() {
+    CopyStreams streams = current;
+    if (streams != null && streams.isBroken()) {
+      blame(streams.failed());
+      leave();
+    } else if (streams != null) {
+      List<FileNodeInfo> lagging = streams.lagging(Cost.NEW_SEGMENT);
+      if (lagging.isEmpty()) {
+        return;
+      }
+      blame(lagging);
+    }
+    spares.takeWithoutCatalog(culprits).ifPresent(this::moveTo);
   }
 
   /** One alarm a tick, and not one for every batch. */
@@ -252,6 +285,10 @@ final class ReplicatedLogWriter implements LogWriter {
     streams.advance();
     if (streams.stored().end() > queue.acknowledged()) {
 
+      if (silentMoves > 0 && streams.lastDelay().compareTo(patience.usual()) < 0) {
+        silentMoves = 0;
+        longestSilence = patience.usual();
+      }
       queue.acknowledge(streams.stored().end());
       progressAtNanos = environment.nanos();
     } else if (streams.hasNewsForFollowers() && isAnnouncementDue()) {
@@ -273,9 +310,15 @@ final class ReplicatedLogWriter implements LogWriter {
       blame(lagging);
       // With no spare to go to, the slow copy is still the best hope.
       spares.takeAvoiding(lagging).ifPresent(this::moveTo);
-    } else if (streams.hasBeenSilentFor(nodes.timeouts().stall())) {
+    } else if (streams.hasBeenSilentFor(longestSilence)) {
       blame(streams.nodes());
-      spares.takeAvoiding(List.of()).ifPresent(this::moveTo);
+      spares
+          .takeAvoiding(List.of())
+          .ifPresent(
+              spare -> {
+                longestSilence = patience.after(++silentMoves); // every disk may be that slow
+                moveTo(spare);
+              });
     } else if (streams.batchesInFlight() == 0 && wantsSuccessor(streams)) {
       spares.takeSuccessor().ifPresent(this::moveTo);
     } else {
@@ -326,8 +369,9 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   private void moveTo(OpenSegment spare) {
-    if (spare.unused()) {
-      claim = new Claim(spare, allocator.claim(spare));
+    if (spare.needsClaim()) {
+      var claim = new Claim(spare, allocator.claim(spare), environment.nanos());
+      claims.add(claim);
       claim.granted.whenComplete((_, _) -> steps.schedule());
       allocator.wake();
       return;

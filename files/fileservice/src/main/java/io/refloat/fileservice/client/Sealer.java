@@ -28,10 +28,12 @@ final class Sealer {
   private final CopyMaker maker;
   private final FollowedLengths followed;
   private final LengthRecall recall;
+  private final SpareKeepers keepers;
 
   Sealer(NodeDirectory nodes, NamespaceClient names, FenceCalls calls, FollowedLengths followed) {
     this.followed = followed;
     this.recall = new LengthRecall(nodes, names.catalog());
+    this.keepers = new SpareKeepers(nodes);
     this.calls = calls;
     this.nodes = nodes;
     this.names = names;
@@ -61,7 +63,9 @@ final class Sealer {
     var revocation = new TokenRevocation(nodes, calls, open, FileNodeInfo::alive);
     int asked = revocation.awaitedCount();
     List<Testimony> heard = revocation.hearAll();
-    return heard.size() == asked && SealChoice.from(heard, open).isEmpty();
+    return heard.size() == asked
+        && SealChoice.from(heard, open).isEmpty()
+        && !keepers.proveEmpty(open, heard);
   }
 
   private Optional<SegmentChain> seal(
@@ -110,18 +114,22 @@ final class Sealer {
           .build();
     }
     List<Testimony> heard = new TokenRevocation(nodes, calls, listed, _ -> true).hearEnough();
+    if (SealChoice.from(heard, listed).isEmpty() && keepers.proveEmpty(listed, heard)) {
+      return withUnheard(OpenSegment.sealed(id, FrameRange.EMPTY, List.of()), listed, heard)
+          .addAllKeepers(listed.getKeepersList())
+          .build();
+    }
     Segment segment = withUnrecorded(listed, heard, chain.log().getLengthsMayLag());
     SealChoice choice = SealChoice.from(heard, segment).orElseThrow(() -> refusal(segment, heard));
+    // A witness answers from memory, and its disk may be unable to supply what it has said.
+    List<Testimony> rest =
+        heard.stream().filter(it -> !choice.holders().contains(it.node())).toList();
+    Optional<SealChoice> fallback =
+        SealChoice.from(rest, segment).filter(it -> isVouchedFor(it, heard));
     try {
-      return closeAt(choice, segment, heard);
+      return closeAt(choice, segment, heard, fallback.isPresent());
     } catch (StorageException e) {
-      // A witness answers from memory, and its disk may be unable to supply what it has said.
-      List<Testimony> rest =
-          heard.stream().filter(it -> !choice.holders().contains(it.node())).toList();
-      return closeAt(
-          SealChoice.from(rest, segment).filter(it -> isVouchedFor(it, heard)).orElseThrow(() -> e),
-          segment,
-          rest);
+      return closeAt(fallback.orElseThrow(() -> e), segment, rest, false);
     }
   }
 
@@ -149,26 +157,32 @@ final class Sealer {
         && heard.stream().allMatch(it -> it.acknowledgedEnd() <= choice.frames().end());
   }
 
-  private Segment closeAt(SealChoice choice, Segment segment, List<Testimony> heard) {
+  private Segment closeAt(
+      SealChoice choice, Segment segment, List<Testimony> heard, boolean hasFallback) {
     SegmentId id = SegmentId.of(segment.getId());
     List<FileNodeInfo> shorter =
         heard.stream()
             .filter(
-                it -> it.standing() == Standing.WITNESS && !choice.holders().contains(it.node()))
+                it -> it.standing() != Standing.MISSING && !choice.holders().contains(it.node()))
             .map(Testimony::node)
             .toList();
     List<FileNodeInfo> holders =
         choice.needsCopying(maker::isDurable)
-            ? maker.spreadForSeal(id, choice.frames().length(), choice.holders(), shorter)
+            ? maker.spreadForSeal(
+                id, choice.frames().length(), choice.holders(), shorter, hasFallback)
             : choice.holders();
-    var sealed = OpenSegment.sealed(id, choice.frames(), holders).toBuilder();
+    return withUnheard(OpenSegment.sealed(id, choice.frames(), holders), segment, heard).build();
+  }
+
+  private Segment.Builder withUnheard(Segment seal, Segment segment, List<Testimony> heard) {
+    var sealed = seal.toBuilder();
     if (nodes.allows(ClusterVersion.V6)) {
       List<String> asked = heard.stream().map(it -> it.node().name()).toList();
       segment.getCopiesList().stream()
           .filter(it -> !asked.contains(it.getNode()))
           .forEach(sealed::addUnheard);
     }
-    return sealed.setUnlessShort(nodes.allows(ClusterVersion.V7)).build();
+    return sealed.setUnlessShort(nodes.allows(ClusterVersion.V7));
   }
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */

@@ -36,6 +36,7 @@ final class SegmentAllocator {
   private final NamespaceClient names;
   private final CopyMaker maker;
   private final CopyPlacement placement;
+  private final SpareKeepers keepers;
   private final LogRef owner;
   private final SpareSegments spares;
   private final Signal work;
@@ -62,6 +63,7 @@ final class SegmentAllocator {
     this.names = names;
     this.maker = new CopyMaker(nodes);
     this.placement = new CopyPlacement(nodes);
+    this.keepers = new SpareKeepers(nodes);
     this.owner = owner;
     this.spares = spares;
     this.work = new Signal(environment);
@@ -104,16 +106,19 @@ final class SegmentAllocator {
   }
 
   /**
-   * Gets the catalog's leave to append to a spare that it takes for empty. The result is empty if
+   * Gets leave to append to a spare, from the catalog or from its keepers. The result is empty if
    * somebody has sealed it. This has a thread of its own, since a round may wait for a slow node.
    */
   CompletableFuture<Optional<OpenSegment>> claim(OpenSegment spare) {
-    return CompletableFuture.supplyAsync(
-        () -> insistOn(spare.withUnused(false)), task -> environment.start("claim " + owner, task));
+    var granted = new CompletableFuture<Optional<OpenSegment>>();
+    keepers.noteEntered(spare, () -> granted.complete(Optional.of(spare.entered())));
+    return granted.completeAsync(
+        () -> insistOn(spare.entered(), granted),
+        task -> environment.start("claim " + owner, task));
   }
 
-  private Optional<OpenSegment> insistOn(OpenSegment spare) {
-    while (!stopping) {
+  private Optional<OpenSegment> insistOn(OpenSegment spare, CompletableFuture<?> granted) {
+    while (!stopping && !granted.isDone()) {
       try {
         return Optional.of(spare).filter(it -> names.addSegment(owner, it.toProto()));
       } catch (StorageException e) {
@@ -157,7 +162,7 @@ final class SegmentAllocator {
 
   /** For a segment that is needed at once, which would only have to be claimed. */
   private static Made inUse(Made made) {
-    return new Made(made.need, made.segment.withUnused(false));
+    return new Made(made.need, made.segment.entered());
   }
 
   private void runRound() {
@@ -194,12 +199,16 @@ final class SegmentAllocator {
 
   /**
    * After a restart a seal must hear two copies, which a narrow spare lacks while one rack stays
-   * down. So the catalog is to know that it is empty.
+   * down. So the catalog is to know that it is empty. Of any other, its keepers can say so.
    */
   private Made make(SpareSegments.Need need) {
     Purpose purpose = need.isSuccessor() ? Purpose.LOG : Purpose.REFUGE;
     OpenSegment spare = maker.create(purpose, need.allowed());
-    return new Made(need, spare.withUnused(placement.isNarrow(spare.spread())));
+    return new Made(
+        need,
+        placement.isNarrow(spare.spread())
+            ? spare.asUnused()
+            : spare.keptBy(keepers.chooseFor(spare)));
   }
 
   /**

@@ -20,6 +20,10 @@ final class SpareSegments {
   private final CopyPlacement placement;
   private final List<Refuge> refuges = new ArrayList<>();
   private @Nullable OpenSegment successor;
+
+  /** One that is kept until it has been replaced, which cannot be done without the catalog. */
+  private @Nullable OpenSegment formerSuccessor;
+
   private List<FileNodeInfo> inUse = List.of();
 
   /** A spare that is lacking, and the nodes on which it may lie. */
@@ -77,6 +81,16 @@ final class SpareSegments {
         .map(this::take);
   }
 
+  /** Takes a spare in good order that can be entered without the catalog. */
+  synchronized Optional<OpenSegment> takeWithoutCatalog(List<FileNodeInfo> culprits) {
+    List<String> barred = culprits.stream().map(FileNodeInfo::name).toList();
+    return allAndFormer()
+        .filter(spare -> !spare.unused() && isUsable(spare))
+        .filter(spare -> count(spare, node -> barred.contains(node.name())) == 0)
+        .findFirst()
+        .map(this::take);
+  }
+
   /**
    * Takes a spare that has all its copies, none of them near {@code slow} or otherwise in doubt.
    */
@@ -120,7 +134,15 @@ final class SpareSegments {
         && (isDoubtful(successor)
             || couldBlockAFence(successor)
             || isOutdated(successor, node -> true))) {
-      stale.add(successor);
+      if (formerSuccessor == null && !successor.unused()) {
+        formerSuccessor = successor;
+        successor = null;
+      } else {
+        stale.add(successor);
+      }
+    }
+    if (formerSuccessor != null && successor != null) {
+      stale.add(formerSuccessor);
     }
     refuges.stream()
         .filter(refuge -> isOutdated(refuge.segment, refuge.allowed))
@@ -131,7 +153,7 @@ final class SpareSegments {
   }
 
   synchronized List<OpenSegment> takeAll() {
-    List<OpenSegment> taken = all().toList();
+    List<OpenSegment> taken = allAndFormer().toList();
     taken.forEach(this::remove);
     return taken;
   }
@@ -228,11 +250,16 @@ final class SpareSegments {
   private boolean isOutdated(OpenSegment spare, Predicate<FileNodeInfo> allowed) {
     Spread spread = spare.spread();
     return count(spare, node -> !nodes.isUnchanged(node)) > 0
+        || new SpareKeepers(nodes).couldBeMore(spare)
         || (!placement.isWidest(spread) && spread.isBelow(placement.best(allowed)));
   }
 
   private Stream<OpenSegment> all() {
     return Stream.concat(Stream.ofNullable(successor), refuges.stream().map(Refuge::segment));
+  }
+
+  private Stream<OpenSegment> allAndFormer() {
+    return Stream.concat(all(), Stream.ofNullable(formerSuccessor));
   }
 
   private OpenSegment take(OpenSegment spare) {
@@ -244,6 +271,9 @@ final class SpareSegments {
   private void remove(OpenSegment spare) {
     if (spare.equals(successor)) {
       successor = null;
+    }
+    if (spare.equals(formerSuccessor)) {
+      formerSuccessor = null;
     }
     refuges.removeIf(refuge -> refuge.segment.equals(spare));
   }

@@ -5,7 +5,10 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.folder.FileIo;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.EnteredReply;
+import io.refloat.protocol.files.EnteredRequest;
 import io.refloat.protocol.files.KeepReply;
 import io.refloat.protocol.files.LengthList;
 import io.refloat.protocol.files.LengthsGrpc;
@@ -63,6 +66,17 @@ public final class LengthKeeper implements AutoCloseable {
     return saved.getNumberOfDependents() < UnrecordedLengths.MOST_IN_A_LIST
         ? saved.copy()
         : CompletableFuture.failedFuture(unavailable("the disk is slow"));
+  }
+
+  /** Answers {@code Copies/Entered}. */
+  public CompletableFuture<EnteredReply> entered(EnteredRequest request) {
+    SegmentId spare = SegmentId.of(request.getSegment());
+    var reply =
+        EnteredReply.newBuilder().setEntered(request.getNote() || lengths.contains(spare)).build();
+    return request.getNote()
+        ? keep(LengthList.newBuilder().addSegments(spare.withLength(0)).build())
+            .thenApply(_ -> reply)
+        : CompletableFuture.completedFuture(reply);
   }
 
   private CompletableFuture<KeepReply> keep(LengthList list) {

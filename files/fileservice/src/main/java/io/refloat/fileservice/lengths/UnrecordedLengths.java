@@ -30,6 +30,10 @@ public final class UnrecordedLengths {
     list.getSegmentsList().forEach(it -> put(SegmentId.of(it.getSegment()), it.getLength()));
   }
 
+  public boolean contains(SegmentId segment) {
+    return lengths.containsKey(segment);
+  }
+
   /** 0 if nothing is waiting to be recorded. */
   public long lengthOf(SegmentId segment) {
     return lengths.getOrDefault(segment, 0L);

@@ -208,6 +208,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     CopyFile file = host.folder().open(segment);
     target = new Target(segment, copy, file, new Preallocation(file));
     host.open().put(segment, this);
+    host.store().streamOpened(segment);
     return target;
   }
 
@@ -318,6 +319,6 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     } catch (IOException e) {
       log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());
     }
-    from.copy.recordClosed();
+    host.store().streamClosed(from.segment);
   }
 }

@@ -7,7 +7,9 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.fileservice.lengths.LengthKeeper;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
@@ -23,6 +25,7 @@ import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesReply;
 import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.EnteredRequest;
 import io.refloat.protocol.files.FetchReply;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.FollowReply;
@@ -80,9 +83,13 @@ final class CopiesService implements AutoCloseable {
   private final DiskThreads urgentFetches;
   private final DiskThreads repairs;
   private final DiskThreads chores;
+  private final SharedWork<RevokeReply> surveys;
+  private final SharedWork<RemainsReply> salvages;
+  private final SharedWork<FetchReply> fetches;
 
   CopiesService(
       Environment environment,
+      Timeouts timeouts,
       String name,
       long boot,
       CopyStore store,
@@ -107,10 +114,16 @@ final class CopiesService implements AutoCloseable {
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
     this.chores = new DiskThreads(environment, "chore", 2);
+    this.surveys = new SharedWork<>(environment, timeouts);
+    this.salvages = new SharedWork<>(environment, timeouts);
+    this.fetches = new SharedWork<>(environment, timeouts);
+    store.whenChanged(copy -> List.of(surveys, salvages, fetches).forEach(it -> it.forget(copy)));
   }
 
-  Routes routes() {
+  Routes routes(LengthKeeper keeper) {
     var routes = new Routes();
+    keeper.addTo(routes);
+    add(routes, CopiesGrpc.getEnteredMethod(), EnteredRequest::getNode, keeper::entered);
     add(
         routes,
         CopiesGrpc.getCreateMethod(),
@@ -128,7 +141,11 @@ final class CopiesService implements AutoCloseable {
         routes,
         CopiesGrpc.getRemainsMethod(),
         RemainsRequest::getNode,
-        request -> urgentFetches.answer(() -> remains(request)));
+        request ->
+            salvages.join(
+                SegmentId.of(request.getSegment()),
+                request.getLimit(),
+                () -> urgentFetches.answer(() -> remains(request))));
     add(
         routes,
         CopiesGrpc.getRoomMethod(),
@@ -137,11 +154,7 @@ final class CopiesService implements AutoCloseable {
             CompletableFuture.completedFuture(
                 RoomReply.newBuilder().setBytes(disk.roomBytes()).build()));
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
-    add(
-        routes,
-        CopiesGrpc.getFetchMethod(),
-        FetchRequest::getNode,
-        request -> (request.getUrgent() ? urgentFetches : repairs).answer(() -> fetch(request)));
+    add(routes, CopiesGrpc.getFetchMethod(), FetchRequest::getNode, this::beginFetch);
     add(
         routes,
         CopiesGrpc.getInventoryMethod(),
@@ -239,7 +252,7 @@ final class CopiesService implements AutoCloseable {
   private CompletableFuture<RevokeReply> askDisk(SegmentId segment) {
     return probe.isDead()
         ? CompletableFuture.failedFuture(FileNodeErrors.unavailable("the disk is dead"))
-        : writes.answer(() -> survey(segment));
+        : surveys.join(segment, Long.MAX_VALUE, () -> writes.answer(() -> survey(segment)));
   }
 
   private RevokeReply survey(SegmentId segment) throws IOException {
@@ -297,11 +310,23 @@ final class CopiesService implements AutoCloseable {
                     .build());
   }
 
+  private CompletableFuture<FetchReply> beginFetch(FetchRequest request) {
+    return request.getUrgent()
+        ? fetches.join(
+            SegmentId.of(request.getSegment()),
+            request.getLength(),
+            () -> urgentFetches.answer(() -> fetch(request)))
+        : repairs.answer(() -> fetch(request));
+  }
+
   private FetchReply fetch(FetchRequest request) throws IOException {
     if (request.getLength() <= 0) {
       throw new IllegalArgumentException("a fetch needs a length above 0");
     }
     fetcher.fetch(request, () -> writes.isBusy() || reads.isBusy());
+    SegmentId segment = SegmentId.of(request.getSegment());
+    surveys.forget(segment);
+    salvages.forget(segment);
     return FetchReply.getDefaultInstance();
   }
 

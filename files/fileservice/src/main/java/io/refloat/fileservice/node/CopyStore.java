@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -41,6 +42,10 @@ final class CopyStore {
   /** The copies that this process has written again. An earlier one's syncs may have failed. */
   private final Set<SegmentId> rewritten = ConcurrentHashMap.newKeySet();
 
+  /** The copies whose file a stream of appends has open. */
+  private final Set<SegmentId> streamed = ConcurrentHashMap.newKeySet();
+
+  private volatile Consumer<SegmentId> onChange = _ -> {};
   private volatile long shunnedUntilNanos;
 
   CopyStore(Environment environment, CopyFolder folder) {
@@ -76,6 +81,24 @@ final class CopyStore {
 
   Optional<LiveCopy> live(SegmentId segment) {
     return Optional.ofNullable(live.get(segment));
+  }
+
+  /** Tells {@code listener} of each copy that is deleted or found damaged. */
+  void whenChanged(Consumer<SegmentId> listener) {
+    onChange = listener;
+  }
+
+  void streamOpened(SegmentId segment) {
+    streamed.add(segment);
+  }
+
+  void streamClosed(SegmentId segment) {
+    streamed.remove(segment);
+  }
+
+  /** Whether no append can touch a copy any more, if its token is gone. */
+  boolean isAtRest(SegmentId segment) {
+    return !streamed.contains(segment);
   }
 
   UnrecordedLengths unrecorded() {
@@ -163,7 +186,7 @@ final class CopyStore {
     Optional<LiveCopy> copy = live(segment);
     long promised = copy.map(known -> known.synced().length()).orElse(0L);
     boolean growing = copy.isPresent() && !copy.get().isRevoked();
-    long size = folder.size(segment);
+    long size = unpaddedSize(segment);
     long valid;
     try (CopyFile file = folder.openToRead(segment)) {
       valid = file.scan(Long.MAX_VALUE, pace).length();
@@ -171,12 +194,14 @@ final class CopyStore {
       throw e;
     } catch (IOException e) {
       valid = 0; // missing or unreadable
+      size = folder.size(segment);
     }
     if (valid < promised) {
       forget(segment);
     }
     if (valid < size && (!growing || valid < promised)) {
       damagedAt.put(segment, valid);
+      onChange.accept(segment);
     }
     return valid;
   }
@@ -193,6 +218,7 @@ final class CopyStore {
   void delete(SegmentId segment) throws IOException {
     forget(segment);
     folder.delete(segment);
+    onChange.accept(segment);
     syncFailed.remove(segment);
     rewritten.remove(segment);
     damagedAt.remove(segment);

@@ -87,6 +87,14 @@ final class DiskReserve implements Disk, AutoCloseable {
     }
   }
 
+  /** The same for the last frames that a seal adds to a copy, without which no room comes free. */
+  void admitTail(long bytes) {
+    Space space = before(bytes);
+    if (bytes > SMALL_APPEND_BYTES) {
+      requireMoreThanIsKept(space, bytes - KEPT_FOR_SMALL_APPENDS / 2);
+    }
+  }
+
   /** Refuses {@code bytes} more of a file, which will then have at least {@code length}. */
   void admitFile(long bytes, long length) {
     Space space = before(bytes);

@@ -6,23 +6,13 @@ import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.fileservice.segment.WireBytes;
-import io.refloat.protocol.Address;
-import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.FetchRequest;
-import io.refloat.protocol.files.ReadReply;
-import io.refloat.protocol.files.ReadRequest;
-import io.refloat.protocol.files.Source;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -34,10 +24,8 @@ import java.util.function.IntConsumer;
  * than its own valid prefix, so nothing is ever truncated.
  */
 final class Fetcher {
-  private static final int READ_BYTES = 1 << 20;
 
-  private final Network network;
-  private final Duration readTimeout;
+  private final SourceReader sources;
   private final CopyStore store;
   private final CopyFolder folder;
   private final RepairThrottle repairPace;
@@ -53,8 +41,7 @@ final class Fetcher {
       CopyStore store,
       CopyFolder folder,
       RepairThrottle repairPace) {
-    this.network = network;
-    this.readTimeout = timeouts.call();
+    this.sources = new SourceReader(environment, timeouts, network);
     this.store = store;
     this.folder = folder;
     this.repairPace = repairPace;
@@ -122,8 +109,7 @@ final class Fetcher {
   /** Makes the node's own copy durable at that length, or says that it must be replaced. */
   private boolean completeOwn(SegmentId segment, FetchRequest request, IntConsumer pace) {
     // A writer that dies has often sent its last frames to only some of the copies.
-    boolean mayExtend =
-        request.getForSeal() && store.live(segment).filter(LiveCopy::isAtRest).isPresent();
+    boolean mayExtend = request.getForSeal() && store.isAtRest(segment);
     long least = request.getLength() - (mayExtend ? syncEvery(request) - 1 : 0);
     try (CopyFile file = folder.open(segment)) {
       FrameRange have =
@@ -140,7 +126,7 @@ final class Fetcher {
   }
 
   private static int syncEvery(FetchRequest request) {
-    return request.getUrgent() ? CopyStore.URGENT_SYNC_EVERY_BYTES : READ_BYTES;
+    return request.getUrgent() ? CopyStore.URGENT_SYNC_EVERY_BYTES : SourceReader.READ_BYTES;
   }
 
   private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
@@ -154,13 +140,15 @@ final class Fetcher {
   private void appendRest(
       SegmentId segment, CopyFile file, FrameRange held, FetchRequest request, IntConsumer pace)
       throws IOException {
-    var sources = new ArrayList<>(request.getSourcesList());
+    var inOrder = new ArrayList<>(request.getSourcesList());
     FrameRange have = held;
     long synced = have.length();
     while (have.length() < request.getLength()) {
-      Frames frames = readFromAny(sources, segment, have, request.getLength());
+      Frames frames = sources.readAfter(have, request, inOrder);
       pace.accept((int) frames.range().length());
-      if (request.getForSeal()) {
+      if (request.getForSeal() && !held.isEmpty()) {
+        folder.disk().admitTail(frames.range().length());
+      } else if (request.getForSeal()) {
         folder.disk().admitLog(frames.range().length());
       } else {
         folder.disk().admitFile(frames.range().length(), request.getLength());
@@ -172,48 +160,6 @@ final class Fetcher {
         file.sync();
         synced = have.length();
       }
-    }
-  }
-
-  /** A source that fails goes to the back: it may yet be the one that has a later part whole. */
-  private Frames readFromAny(List<Source> sources, SegmentId segment, FrameRange have, long length)
-      throws InterruptedIOException {
-    var failures = new ArrayList<String>();
-    for (int tries = 0; tries < sources.size(); tries++) {
-      Source source = sources.getFirst();
-      try {
-        ReadReply reply = read(source, segment, have.length(), length);
-        Frames frames =
-            Frames.validPrefix(segment, have.nextNumber(), ByteViews.of(reply.getFrames()));
-        if (!frames.range().isEmpty()) {
-          return frames;
-        }
-        failures.add(source.getNode() + ": damaged frames");
-      } catch (ExecutionException e) {
-        failures.add(source.getNode() + ": " + e.getMessage());
-      }
-      Collections.rotate(sources, -1);
-    }
-    throw FileNodeErrors.noSource(segment, failures);
-  }
-
-  private ReadReply read(Source source, SegmentId segment, long offset, long limit)
-      throws ExecutionException, InterruptedIOException {
-    var request =
-        ReadRequest.newBuilder()
-            .setNode(source.getNode())
-            .setSegment(segment.toProto())
-            .setOffset(offset)
-            .setLimit(limit)
-            .setMaxBytes(READ_BYTES)
-            .build();
-    try {
-      return network
-          .call(Address.parse(source.getAddress()), WireBytes.READ, request, readTimeout)
-          .get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the node is shutting down");
     }
   }
 }

@@ -57,11 +57,10 @@ public final class FileNode implements AutoCloseable {
     long boot = environment.secureRandom().nextLong();
     service =
         new CopiesService(
-            environment, settings.name(), boot, store, folder, fetcher, scrubber, probe);
+            environment, timeouts, settings.name(), boot, store, folder, fetcher, scrubber, probe);
     try {
-      Routes routes = NodeVersions.addTo(service.routes(), network.version());
+      Routes routes = NodeVersions.addTo(service.routes(keeper), network.version());
       Observations.addTo(routes, network, environment);
-      keeper.addTo(routes);
       listener = network.listen(settings.listen(), routes, List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
       release();

@@ -155,7 +155,8 @@ final class FileNodeHeartbeats {
       network.bindTo(heartbeat.getCatalog());
       recordVersion();
       NodeHeartbeatReply reply =
-          catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
+          catalog.callOften(
+              CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), EVERY.multipliedBy(2), patience);
       heard = reply.getNamesake().isEmpty();
       if (heard) {
         pace.follow(reply.getRepair());

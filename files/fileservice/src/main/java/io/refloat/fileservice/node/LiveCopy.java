@@ -19,7 +19,7 @@ final class LiveCopy {
   private final List<Follower> followers = new ArrayList<>(0);
   private @Nullable Runnable evictWriter;
   private boolean revoked;
-  private boolean heldByStream;
+
   private FrameRange synced = FrameRange.EMPTY;
   private FrameRange acknowledged = FrameRange.EMPTY;
 
@@ -42,18 +42,8 @@ final class LiveCopy {
       return false;
     }
     evictWriter = onRevoked;
-    heldByStream = true;
+
     return true;
-  }
-
-  /** The stream that claimed it has closed the file. */
-  synchronized void recordClosed() {
-    heldByStream = false;
-  }
-
-  /** Whether no append can touch the file any more. */
-  synchronized boolean isAtRest() {
-    return revoked && !heldByStream;
   }
 
   /**

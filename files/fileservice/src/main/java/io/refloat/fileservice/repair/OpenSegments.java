@@ -56,7 +56,7 @@ final class OpenSegments {
     this.connector =
         () ->
             FileService.connect(
-                List.of(catalog), timeouts.diskCall(), timeouts, network, environment);
+                List.of(catalog), timeouts.storageOutage(), timeouts, network, environment);
   }
 
   void sealSoon(SegmentId id) {

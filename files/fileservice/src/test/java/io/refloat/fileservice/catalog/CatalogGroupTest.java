@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.MoreCollectors;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.LocateReply;
 import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.TrimRequest;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.files.group.LogPosition;
 import io.refloat.protocol.files.group.TermRequest;
@@ -25,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +132,29 @@ class CatalogGroupTest {
         Thread.sleep(200);
         assertThat(termOf(catalog, leader)).as("the term, at look %d", look).isEqualTo(term);
       }
+    }
+  }
+
+  @Test
+  void aChangeThatTakesLongerThanOneTryIsAnswered() {
+    var leading = LocateReply.newBuilder().setLeading(true).setCatalog(1).build();
+    var done = OutcomeReply.newBuilder().setOutcome(Outcome.OK).build();
+    var routes =
+        new Routes()
+            .add(
+                CatalogAdminGrpc.getLocateMethod(), _ -> CompletableFuture.completedFuture(leading))
+            .add(
+                CatalogGrpc.getTrimMethod(),
+                _ ->
+                    new CompletableFuture<OutcomeReply>()
+                        .completeOnTimeout(done, 4, TimeUnit.SECONDS));
+    try (var network = new GrpcNetwork();
+        var leader = network.listen(new Address("127.0.0.1", 0), routes)) {
+      var client = new CatalogClient(network, Environment.system(), List.of(leader.address()));
+
+      assertThat(
+              client.call(CatalogGrpc.getTrimMethod(), TrimRequest.getDefaultInstance(), PATIENCE))
+          .isEqualTo(done);
     }
   }
 

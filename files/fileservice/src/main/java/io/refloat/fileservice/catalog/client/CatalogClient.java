@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog.client;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.Signal;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -47,6 +48,7 @@ public final class CatalogClient {
   private final Environment environment;
   private final LeaderFinder finder;
   private final Duration oneTry;
+  private final Duration longestTry;
 
   /** A moving average of how long the leader takes over a call that it does not hold. */
   private final AtomicLong usualNanos = new AtomicLong();
@@ -64,6 +66,7 @@ public final class CatalogClient {
   public CatalogClient(
       Network network, Environment environment, List<Address> members, int id, Timeouts timeouts) {
     this.oneTry = timeouts.call();
+    this.longestTry = timeouts.patience().longest();
     this.network = network;
     this.environment = environment;
     this.finder = new LeaderFinder(network, environment, members, id);
@@ -82,7 +85,19 @@ public final class CatalogClient {
   /** Like {@link #call}, for a request that lets the leader take {@code hold} over its answer. */
   public <Q, R> R callHeld(
       MethodDescriptor<Q, R> method, Q request, Duration hold, Duration patience) {
-    var call = new Call<>(method, request, hold, hold.plus(patience));
+    return run(new Call<>(method, request, hold, oneTry, hold.plus(patience)));
+  }
+
+  /**
+   * Like {@link #call}, for a sign of life, which is sent again {@code every} so often until it is
+   * answered.
+   */
+  public <Q, R> R callOften(
+      MethodDescriptor<Q, R> method, Q request, Duration every, Duration patience) {
+    return run(new Call<>(method, request, Duration.ZERO, every, patience));
+  }
+
+  private <Q, R> R run(Call<Q, R> call) {
     finder.tell(call.news);
     try {
       return call.run();
@@ -177,6 +192,7 @@ public final class CatalogClient {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final Duration hold;
+    private final Duration repeatAfter;
     private final long deadlineNanos;
 
     /** Raised by a reply, and by another leader. */
@@ -184,10 +200,16 @@ public final class CatalogClient {
 
     private @Nullable Throwable lastFailure;
 
-    Call(MethodDescriptor<Q, R> method, Q request, Duration hold, Duration patience) {
+    Call(
+        MethodDescriptor<Q, R> method,
+        Q request,
+        Duration hold,
+        Duration repeatAfter,
+        Duration patience) {
       this.method = method;
       this.request = request;
       this.hold = hold;
+      this.repeatAfter = repeatAfter;
       this.deadlineNanos = environment.nanos() + patience.toNanos();
     }
 
@@ -218,7 +240,12 @@ public final class CatalogClient {
     private @Nullable R tryAt(LeaderRoute leader) throws InterruptedException {
       long start = environment.nanos();
       CompletableFuture<R> reply =
-          network.call(leader.member(), leader.nameFor(method), request, hold.plus(oneTry));
+          new RetryPatience(hold.plus(repeatAfter), hold.plus(longestTry))
+              .call(
+                  environment,
+                  time -> network.call(leader.member(), leader.nameFor(method), request, time));
+      Environment.Alarm doubt =
+          environment.after(hold.plus(oneTry), () -> finder.doubt(leader.member()));
       reply.whenComplete((value, failure) -> news.raise());
       try {
         while (!reply.isDone() && hasTime() && !finder.knowsOtherThan(leader)) {
@@ -230,6 +257,7 @@ public final class CatalogClient {
         }
       } finally {
         reply.cancel(false);
+        doubt.cancel();
       }
       return switch (reply.state()) {
         case SUCCESS -> {

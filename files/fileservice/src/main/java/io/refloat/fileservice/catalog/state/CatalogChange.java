@@ -187,6 +187,7 @@ public interface CatalogChange {
   private static boolean isOutdated(CatalogState state, Segment seal) {
     return state.namespace().segment(SegmentId.of(seal.getId())) instanceof Open open
         && ((seal.getUnused() && !open.unused())
+            || (seal.getKeepersCount() > 0 && open.isEntered())
             || (seal.getUnlessShort() && seal.getSealed().getLength() < open.acknowledged()));
   }
 

@@ -76,7 +76,11 @@ public final class CatalogWire {
     }
     switch (segment) {
       case Sealed sealed -> message.setSealed(sealed.frames().toProto());
-      case Open open -> message.setUnused(open.unused()).setAcknowledged(open.acknowledged());
+      case Open open ->
+          message
+              .setUnused(open.unused())
+              .addAllKeepers(open.keepers())
+              .setAcknowledged(open.acknowledged());
     }
     return message.build();
   }
@@ -109,6 +113,7 @@ public final class CatalogWire {
         tokens,
         false,
         segment.getUnused(),
+        nodes(segment.getKeepersList()),
         length(segment.getAcknowledged()));
   }
 

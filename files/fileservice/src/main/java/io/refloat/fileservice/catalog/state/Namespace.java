@@ -147,7 +147,7 @@ public final class Namespace {
     if (!added.stream().allMatch(segment -> ids.isUsable(segment.id()))) {
       return Outcome.EXPIRED;
     }
-    List<SegmentId> used = segments.stream().filter(s -> !s.unused()).map(Open::id).toList();
+    List<SegmentId> used = segments.stream().filter(Open::isEntered).map(Open::id).toList();
     store(
         path,
         log.with(Stream.concat(log.segments().stream(), added.stream()).toList())

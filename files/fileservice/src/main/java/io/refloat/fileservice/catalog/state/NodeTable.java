@@ -61,8 +61,12 @@ public record NodeTable(
   }
 
   public Topology topology() {
+    return topologyOf(all().stream().filter(it -> it.retirement() != Retirement.RETIRED).toList());
+  }
+
+  static Topology topologyOf(Collection<NodeRecord> nodes) {
     return Topology.of(
-        all().stream().map(NodeRecord::rack),
-        all().stream().filter(NodeRecord::alive).map(NodeRecord::rack));
+        nodes.stream().map(NodeRecord::rack),
+        nodes.stream().filter(NodeRecord::alive).map(NodeRecord::rack));
   }
 }

@@ -79,7 +79,11 @@ record Retirements(CatalogState state) {
           "that would leave %d live file nodes in %d racks, and the data needs %d in %d: add some first"
               .formatted(left.size(), racksOf(left), Copysets.SIZE, racks));
     }
-    Topology topology = state.nodes().topology();
+    // Members of version 8 count retired nodes too.
+    Topology topology =
+        ClusterVersion.V9.isAfter(VersionCounter.versionIn(state))
+            ? NodeTable.topologyOf(state.nodes().all())
+            : state.nodes().topology();
     int zones = topology.spreadOf(serving.stream().map(NodeRecord::rack)).zones();
     // Members of version 5 know no zones, and all must apply a command alike.
     if (!ClusterVersion.V6.isAfter(VersionCounter.versionIn(state))

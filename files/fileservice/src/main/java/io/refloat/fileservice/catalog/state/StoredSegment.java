@@ -16,6 +16,7 @@ public sealed interface StoredSegment {
    * @param tokens one for each of {@code nodes}
    * @param abandoned whether one of the nodes has restarted, so that no append can succeed any more
    * @param unused whether its writer has yet to ask for leave to append, so that it must be empty
+   * @param keepers the nodes that would know if it has been entered; none once the catalog does
    * @param acknowledged bytes that every copy had synced, and so the least that a seal may keep
    */
   record Open(
@@ -24,18 +25,25 @@ public sealed interface StoredSegment {
       List<Long> tokens,
       boolean abandoned,
       boolean unused,
+      List<String> keepers,
       long acknowledged)
       implements StoredSegment {
+    /** Whether the catalog has been told that its writer may append to it. */
+    public boolean isEntered() {
+      return !unused && keepers.isEmpty();
+    }
+
     Open abandon() {
-      return new Open(id, nodes, tokens, true, unused, acknowledged);
+      return new Open(id, nodes, tokens, true, unused, keepers, acknowledged);
     }
 
     Open use() {
-      return new Open(id, nodes, tokens, abandoned, false, acknowledged);
+      return new Open(id, nodes, tokens, abandoned, false, List.of(), acknowledged);
     }
 
     Open acknowledge(long length) {
-      return new Open(id, nodes, tokens, abandoned, unused, Math.max(acknowledged, length));
+      return new Open(
+          id, nodes, tokens, abandoned, unused, List.of(), Math.max(acknowledged, length));
     }
   }
 

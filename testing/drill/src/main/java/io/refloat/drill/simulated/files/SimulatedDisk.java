@@ -37,6 +37,8 @@ final class SimulatedDisk implements Disk {
   private final Durability durability;
   private final Map<FileChannel, Opened> opened = new LinkedHashMap<>();
   private Duration usualLatency;
+  private Duration readLatency = Duration.ZERO;
+  private Space space = AMPLE;
   private Condition condition = Condition.SOUND;
 
   enum Condition {
@@ -100,6 +102,16 @@ final class SimulatedDisk implements Disk {
     usualLatency = latency;
   }
 
+  /** On average. */
+  void setReadLatency(Duration latency) {
+    readLatency = latency;
+  }
+
+  /** Changes only what the disk says of itself: no write fails for it. */
+  void reportFree(long bytes) {
+    space = new Space(bytes, AMPLE.totalBytes());
+  }
+
   /** Does for a killed process what the kernel would. */
   void closeAll() throws IOException {
     for (FileChannel file : opened.keySet()) {
@@ -125,7 +137,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public Space space(Path folder) {
-    return AMPLE;
+    return space;
   }
 
   @Override
@@ -135,7 +147,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
-    takeTime(Duration.ZERO);
+    takeTime(readLatency);
     return file.read(into, offset);
   }
 

@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,32 +128,36 @@ class UnusedSparesTest {
 
   @Test
   @KnownBug(id = "ST4", failsWith = "too few copies")
-  void aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown() {
+  void soItIsIfTheyAreHalfOfAllFileNodes() {
+    aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown(4, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 8", "5, 5", "4, 5", "1, 6", "2, 6"})
+  void aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown(int racks, int nodes) {
     RepairScenario.runAtNewest(
         scratch,
-        4,
-        8,
+        racks,
+        nodes,
         it -> {
           it.startLog(LOG, 5);
           List<Segment> open = it.segmentsOf(LOG);
-          Predicate<FileNodeHost> hasNoEntry =
-              node ->
-                  open.stream()
-                      .allMatch(
-                          segment ->
-                              node.pathOf(SegmentId.of(segment.getId())).toFile().length() == 0);
+          List<String> inUse = open.getFirst().getCopiesList().stream().map(Copy::getNode).toList();
           List<FileNodeHost> absent =
               open.stream()
                   .map(
                       spare ->
                           spare.getCopiesList().stream()
-                              .map(copy -> it.node(copy.getNode()))
-                              .filter(hasNoEntry)
+                              .map(Copy::getNode)
+                              .sorted(Comparator.comparing(inUse::contains))
                               .limit(2)
                               .toList())
-                  .filter(pair -> pair.size() == 2)
+                  .filter(pair -> !inUse.containsAll(pair))
                   .findFirst()
-                  .orElseThrow();
+                  .orElseThrow()
+                  .stream()
+                  .map(it::node)
+                  .toList();
           it.service.clients.getLast().kill();
           for (FileNodeHost node : it.service.fileNodes) {
             node.kill();
@@ -162,6 +168,51 @@ class UnusedSparesTest {
 
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
         });
+  }
+
+  @Test
+  void aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither() {
+    RepairScenario.runAtNewest(
+        scratch,
+        4,
+        8,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<Segment> open = it.segmentsOf(LOG);
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          it.node(open.getFirst().getCopies(0).getNode()).kill();
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!node.name.equals(open.getFirst().getCopies(0).getNode())) {
+              node.kill();
+            }
+            it.ignoreCallsFrom(node.name);
+          }
+          Segment entered =
+              open.stream()
+                  .skip(1)
+                  .filter(spare -> firstCopyOf(it, spare).toFile().length() > 0)
+                  .findAny()
+                  .orElseThrow();
+          Files.write(firstCopyOf(it, entered), new byte[0]);
+          List<String> absent =
+              List.of(entered.getCopies(1).getNode(), entered.getCopies(2).getNode());
+          it.service.consensus.members().forEach(CatalogHost::start);
+          it.service.fileNodes.stream()
+              .filter(node -> !absent.contains(node.name))
+              .forEach(FileNodeHost::start);
+
+          assertThatThrownBy(() -> it.client.fenceLog(LOG)).hasMessageContaining("too few copies");
+          assertThat(it.segmentsOf(LOG))
+              .anyMatch(now -> now.getId().equals(entered.getId()) && !now.hasSealed());
+        });
+  }
+
+  private static Path firstCopyOf(RepairScenario it, Segment segment) {
+    return it.node(segment.getCopies(0).getNode()).pathOf(SegmentId.of(segment.getId()));
   }
 
   private static void cutPower(RepairScenario it, String staysDown)

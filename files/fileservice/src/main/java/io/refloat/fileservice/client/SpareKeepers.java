@@ -1,0 +1,117 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.ClusterVersion;
+import io.refloat.fileservice.client.SealChoice.Testimony;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.EnteredReply;
+import io.refloat.protocol.files.EnteredRequest;
+import io.refloat.protocol.files.Id;
+import io.refloat.protocol.files.Segment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Lets a spare be sealed when only one of its copies answers, and that may be old. Each spare names
+ * a few other file nodes as its <em>keepers</em>. Before the writer sends anything there, the
+ * catalog or all keepers but one note that. So the catalog and any two keepers can show that it is
+ * empty, as {@code spare.pml} checks.
+ */
+record SpareKeepers(NodeDirectory nodes) {
+  /** So that a writer can do without one rack, and a sealer without two. */
+  private static final int MOST = 4;
+
+  private static final int NEEDED_FOR_A_SEAL = 2;
+
+  /**
+   * If it can be helped, no two are in a rack whose loss would send the writer to this spare. A
+   * single one is of no use, since it would be the node that the writer is leaving.
+   */
+  List<String> chooseFor(OpenSegment spare) {
+    var placement = new CopyPlacement(nodes);
+    var keepers = new ArrayList<String>();
+    var chosen = new ArrayList<>(spare.nodes());
+    var barredRacks = new HashSet<String>();
+    while (keepers.size() < MOST && nodes.allows(ClusterVersion.V9)) {
+      Optional<FileNodeInfo> next =
+          placement
+              .bestOf(working().filter(it -> !barredRacks.contains(it.rack())), chosen)
+              .or(
+                  () ->
+                      placement
+                          .bestOf(working(), chosen)
+                          .filter(_ -> keepers.size() < NEEDED_FOR_A_SEAL));
+      if (next.isEmpty()) {
+        break;
+      }
+      FileNodeInfo keeper = next.get();
+      if (chosen.stream().noneMatch(it -> it.rack().equals(keeper.rack()))) {
+        barredRacks.add(keeper.rack());
+      }
+      chosen.add(keeper);
+      keepers.add(keeper.name());
+    }
+    return keepers.size() < NEEDED_FOR_A_SEAL ? List.of() : List.copyOf(keepers);
+  }
+
+  private Stream<FileNodeInfo> working() {
+    return nodes.all().stream().filter(FileNodeInfo::isWorking);
+  }
+
+  /** Whether it would have more keepers that work if it were made now. */
+  boolean couldBeMore(OpenSegment spare) {
+    long working = nodes.named(spare.keepers()).stream().filter(FileNodeInfo::isWorking).count();
+    return !spare.unused() && working < MOST && working < chooseFor(spare).size();
+  }
+
+  /** Runs {@code whenNoted} once enough keepers have the note, which may be never. */
+  void noteEntered(OpenSegment spare, Runnable whenNoted) {
+
+    var awaited = new AtomicInteger(spare.keepers().size() - NEEDED_FOR_A_SEAL + 1);
+    for (FileNodeInfo keeper : nodes.named(spare.keepers())) {
+      ask(keeper, spare.id().toProto(), true)
+          .thenRun(
+              () -> {
+                if (awaited.decrementAndGet() == 0) {
+                  whenNoted.run();
+                }
+              });
+    }
+  }
+
+  /**
+   * Whether nothing can ever be acknowledged in it, unless the catalog knows that it was entered.
+   * Its copies must have been {@code heard} first, which ends their tokens.
+   */
+  boolean proveEmpty(Segment spare, List<Testimony> heard) {
+    if (spare.getKeepersCount() == 0
+        || heard.isEmpty()
+        || !heard.stream().allMatch(it -> it.frames().isEmpty())) {
+      return false;
+    }
+    var answers = new CompletionQueue<FileNodeInfo, EnteredReply>(nodes.environment());
+    nodes
+        .named(spare.getKeepersList())
+        .forEach(it -> answers.expect(it, ask(it, spare.getId(), false)));
+    int awaited = NEEDED_FOR_A_SEAL;
+    while (awaited > 0 && !answers.isExhausted()) {
+      EnteredReply reply = answers.next().reply();
+      if (reply != null && reply.getEntered()) {
+        return false;
+      }
+      awaited -= reply == null ? 0 : 1;
+    }
+    return awaited == 0;
+  }
+
+  private CompletableFuture<EnteredReply> ask(FileNodeInfo keeper, Id spare, boolean toNote) {
+    var request =
+        EnteredRequest.newBuilder().setNode(keeper.name()).setSegment(spare).setNote(toNote);
+    return nodes.call(
+        keeper, CopiesGrpc.getEnteredMethod(), request.build(), nodes.timeouts().call());
+  }
+}

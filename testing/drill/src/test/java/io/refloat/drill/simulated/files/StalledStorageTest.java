@@ -1,0 +1,142 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.environment.RackNames;
+import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.Copy;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two sound file nodes are enough to write, and slow ones to read. */
+class StalledStorageTest {
+  private static final StoragePath LOG = new StoragePath("log");
+  private static final Duration PROMISED = Duration.ofSeconds(60);
+
+  @TempDir Path scratch;
+
+  @Test
+  @KnownBug(id = "ST6", failsWith = "storage counts as full")
+  void disksThatHaveReachedAQuotaCountAsFull() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.client.createLog(LOG);
+          it.service.fileNodes.forEach(node -> node.disk().set(SimulatedDisk.Condition.FULL));
+          var _ = writer.append(new byte[1]);
+
+          it.service.simulation.await(
+              "storage counts as full", PROMISED, () -> it.client.space().isFull());
+        });
+  }
+
+  @Test
+  void aClusterOfTwoRacksGoesOnInOneThoughARetiredNodeHadAThirdName() {
+    RepairScenario.runAtNewest(
+        scratch,
+        2,
+        5,
+        it -> {
+          retire(it, "file-node-5").kill();
+          it.service.fileNodes.removeLast();
+          var members =
+              IntStream.rangeClosed(1, 3).mapToObj(i -> new Address("catalog-" + i, 7100)).toList();
+          var knobs =
+              new FileServiceKnobs(
+                  2,
+                  4,
+                  3,
+                  Duration.ofMillis(8),
+                  RepairScenario.WAIT,
+                  Duration.ZERO,
+                  1,
+                  Timeouts.DEFAULT);
+          for (int i = 0; i < it.service.fileNodes.size(); i++) {
+            FileNodeHost old = it.service.fileNodes.get(i);
+            old.kill();
+            String rack = RackNames.of("zone-of-" + old.rack, old.rack);
+            it.service.fileNodes.set(
+                i,
+                new FileNodeHost(it.service.simulation, old.name, rack, it.folder, members, knobs));
+            it.node(old.name).start();
+            it.driver.sleep(Duration.ofSeconds(5));
+          }
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-2").kill();
+          it.node("file-node-4").kill();
+
+          assertAppends(it, writer);
+        });
+  }
+
+  @Test
+  void aRetiredNodeThatStillRunsKeepsNoLogFromTheTwoThatServe() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        4,
+        it -> {
+          retire(it, "file-node-4");
+          it.node("file-node-3").kill();
+          it.driver.sleep(Duration.ofSeconds(5));
+          it.node("file-node-1").disk().setLatency(Duration.ofMillis(800));
+
+          assertAppends(it, it.startLog(LOG, 0));
+        });
+  }
+
+  @Test
+  void withNoCatalogALogLeavesADeadNodeForASpareThatNeedsNoClaim() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        9,
+        it -> {
+          LogWriter writer;
+          Optional<String> avoidable;
+          int logs = 0;
+          do {
+            var log = new StoragePath("log-" + logs++);
+            writer = it.startLog(log, 5);
+            List<List<String>> wide =
+                it.segmentsOf(log).stream()
+                    .filter(segment -> !segment.getUnused())
+                    .map(segment -> segment.getCopiesList().stream().map(Copy::getNode).toList())
+                    .toList();
+            avoidable =
+                wide.getFirst().stream()
+                    .filter(node -> wide.stream().anyMatch(spare -> !spare.contains(node)))
+                    .findFirst();
+          } while (avoidable.isEmpty());
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          it.node(avoidable.get()).kill();
+
+          assertAppends(it, writer);
+        });
+  }
+
+  private static FileNodeHost retire(RepairScenario it, String name) throws InterruptedException {
+    it.service.catalog.retire(List.of(name), false, RepairScenario.WAIT);
+    it.service.awaitRetired(it.node(name));
+    return it.node(name);
+  }
+
+  private static void assertAppends(RepairScenario it, LogWriter writer)
+      throws InterruptedException {
+    var append = writer.append(new byte[1]);
+    it.service.simulation.await(
+        "the append is acknowledged", PROMISED, () -> append.state() == Future.State.SUCCESS);
+  }
+}
