@@ -6,6 +6,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
+| ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
@@ -315,6 +317,12 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | AS5 | [The shipped systemd unit forbade backups to a folder](systemd-unit-forbade-backups.md) | fixed |
 | PC3 | [The undo of a range delete went by limits that had come and gone](undo-went-by-limits-that-had-ended.md) | fixed |
 | SN10 | [A bulk load kept two cells without a timestamp in one column](load-kept-two-cells-without-a-timestamp.md) | fixed |
+| SN1, SN2 | [Range deletes in a row left a shard that took no writes, or never opened](range-deletes-multiplied-references.md) | fixed |
+| SN9, DA12 | [A load of many files stopped its shards' writes](many-loaded-files-stopped-writes.md) | fixed |
+| SN11, DA5, SN12, DA10, UP8 | [Deleted rows kept their space](summaries-missed-garbage.md) | fixed |
+| CN3 | [A task of a load timed out while it waited for its turn](busy-server-timed-a-load-out.md) | fixed |
+| CO3 | [A restore missed a lost file, and called a sound one lost](restore-asked-too-early-and-too-little.md) | fixed |
+| CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed |
 | PC9 | [One row that was stamped ahead put a whole load ahead](load-took-the-floor-of-its-shard.md) | fixed |
 | RC5 | [Expiry was late though the whole cluster had never been off](surviving-clocks-could-not-vouch.md) | fixed |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |

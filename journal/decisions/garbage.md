@@ -15,7 +15,7 @@ What is dead changes with the time and the schema, so a file cannot simply recor
 | Read random blocks, and merge their rows | It would see overwritten and deleted cells exactly. But every idle shard would keep reading storage |
 | **A sample of 32 to 64 puts in each file, drawn by bytes** | Taken (`FileSummary`, at most 0.8 KB). Each has its family, timestamp and rank in its column, so one test covers ages, versions, former limits and dropped families |
 
-The summary also counts rows, columns and tombstones. A tombstone is taken to hide a row or column of the average size. Unflushed ones count too, and get their shard flushed after half a minute instead of half an hour.
+The summary also counts rows, columns and tombstones. A tombstone is taken to hide a row or column of the average size. Unflushed ones count too, and get their shard flushed after half a minute instead of half an hour. What such estimates miss is [measured](../bugs/summaries-missed-garbage.md).
 
 At 23% the oldest files are rewritten, up to the one with which most is gained. That is the point at which files hold 1.3 times the live data.
 What still looks dead in the result is remembered and not counted again, so a wrong estimate cannot loop.

@@ -4,7 +4,6 @@ None of these has passed CI. Apply one with `git apply --3way`, finish it, and d
 
 | patch | for | state |
 |---|---|---|
-| [ranges](ranges.patch) | SN1, SN2, SN9 | The wait for a compaction passes its test. The paged open does not compile |
 | [known](known.patch) | Expected failures for about 35 open bugs | Not known to have run |
 | [oldlogs](oldlogs.patch) | Tests of K34's undone move, CL17 and N6 | They fail, and are not marked. CL6's never failed, so drop it |
 
@@ -16,6 +15,4 @@ None of these has passed CI. Apply one with `git apply --3way`, finish it, and d
 
 - The coordinators' log goes back to a closing shard, whose owner answers the repeated close before it repeats its handover.
 - After it has gone back, a lost epoch is given to another shard before the first heartbeat.
-- The undo of a drop leaves out cleared files and their write history, so a retry may bring a deleted row back.
 - A given deadline may run late if all machines are suspended, with no takeover.
-- A file is lost between a restore's check and its commit.

@@ -274,6 +274,10 @@ public final class Coordinator implements AutoCloseable {
         routes,
         MembershipGrpc.getRecordManifestMethod(),
         (to, ask) -> to.membership.recordManifest(ask));
+    add(
+        routes,
+        MembershipGrpc.getListShardFilesMethod(),
+        (to, ask) -> to.membership.listShardFiles(ask));
     return routes;
   }
 

@@ -207,6 +207,13 @@ final class FileMaker {
     return () -> new CompactionFilter(families, agreed, Horizons.NONE, reach);
   }
 
+  /** Runs a read that is part of a compaction's work. */
+  <T> T read(Function<ReadScope, T> read) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
+      return read.apply(ReadScope.waiting(meter));
+    }
+  }
+
   /** As of now. */
   Garbage garbage() {
     return new Garbage(schema.get(), host.agreed());

@@ -322,6 +322,21 @@ public final class Shard {
     return upkeep.compactionPlan() != null;
   }
 
+  /** Whether its files may hold garbage that only reading them can show. Reads nothing. */
+  public boolean needsSurvey() {
+    return upkeep.needsSurvey();
+  }
+
+  /** Reads a sample of its files, and compacts them all if much is dead. */
+  public void survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    upkeep.survey(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** The fewest files that it has had since it was opened. */
+  public int fewestFiles() {
+    return upkeep.fewestFiles();
+  }
+
   /**
    * Merges some files into one, if that is worth doing, waits until no read uses them, and reports
    * to {@link ShardHost#filesChanged}. Compactions take turns.

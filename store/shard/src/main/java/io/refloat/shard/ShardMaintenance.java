@@ -7,14 +7,17 @@ import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.CompactionPolicy;
 import io.refloat.shard.compaction.CompactionScope;
 import io.refloat.shard.compaction.Garbage;
+import io.refloat.shard.compaction.GarbageSurvey;
 import io.refloat.shard.compaction.SequenceFolder;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -39,6 +42,7 @@ final class ShardMaintenance {
   private final WritePath writes;
   private final FileMaker files;
   private final CompactionPolicy policy;
+  private final KeyRange range;
 
   /** If so, the first flush writes a file for the write history, even if it has no cell for it. */
   private final boolean hasClearedFiles;
@@ -53,6 +57,7 @@ final class ShardMaintenance {
   private final Queue<Unreported> unreported = new ConcurrentLinkedQueue<>();
 
   private volatile Flushed flushed;
+  private final AtomicInteger fewestFiles;
 
   /** The unflushed tombstones that were last found not to be worth a flush. */
   private volatile TombstoneCounts tooFew = TombstoneCounts.NONE;
@@ -67,6 +72,8 @@ final class ShardMaintenance {
     this.writes = writes;
     this.files = files;
     this.policy = new CompactionPolicy(files.blockBytes());
+    range = opening.range();
+    fewestFiles = new AtomicInteger(opening.files().size());
     hasClearedFiles = !opening.cleared().isEmpty();
     this.flushed = new Flushed(0, opening.inheritances().isEmpty() && !hasClearedFiles);
   }
@@ -182,6 +189,35 @@ final class ShardMaintenance {
     }
   }
 
+  boolean needsSurvey() {
+    return policy.isDue(surveyOf(contents.current().files()));
+  }
+
+  /** The lock keeps the files from being deleted meanwhile. */
+  void survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    compacting.lockInterruptibly();
+    try {
+      GarbageSurvey survey = surveyOf(contents.current().files());
+      if (files.read(scope -> policy.findsMuch(survey, scope))) {
+        compactAll(cancelled, pace);
+        // What still looks dead in the output must not have it rewritten again and again.
+        policy.settle(surveyOf(List.of(contents.current().files().getLast())));
+      } else {
+        policy.settle(survey);
+      }
+    } finally {
+      compacting.unlock();
+    }
+  }
+
+  private GarbageSurvey surveyOf(List<SortedFile> all) {
+    return new GarbageSurvey(all, range, files.garbage());
+  }
+
+  int fewestFiles() {
+    return fewestFiles.get();
+  }
+
   /** Files that are flushed meanwhile may be left out, or it might never end. */
   void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     compacting.lockInterruptibly();
@@ -202,7 +238,9 @@ final class ShardMaintenance {
   private List<SortedFile> compactWhatFits(
       CompactionPlan wanted, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
-    for (CompactionPlan plan = wanted; ; plan = plan.halved(contents.current().files())) {
+    for (CompactionPlan plan = wanted.reportable(contents.current().files());
+        ;
+        plan = plan.halved(contents.current().files())) {
       try {
         SortedFile output = compact(plan, cancelled, pace);
         List<SortedFile> older =
@@ -228,6 +266,7 @@ final class ShardMaintenance {
       contents.waste().reset();
     }
     ReadView before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
+    fewestFiles.accumulateAndGet(contents.current().files().size(), Math::min);
     List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
     unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));
     // A row that is read in pieces may take minutes, and must not hold up further compactions.

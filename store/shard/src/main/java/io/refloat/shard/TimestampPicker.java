@@ -104,10 +104,12 @@ final class TimestampPicker {
 
   LoadTimestamp pickForLoad(KeyRange rows, Schema schema, long nowMicros) {
     long floor = history.pickedTimestamp();
-    return new LoadTimestamp(
-        rows,
-        isFloorAheadOf(nowMicros) ? nowMicros : Math.max(nowMicros, schema.nextAbove(floor)),
-        floor);
+    long micros =
+        isFloorAheadOf(nowMicros) ? nowMicros : Math.max(nowMicros, schema.nextAbove(floor));
+    // Or a put or a load that comes before this one is attached would get the same, and be
+    // replaced.
+    history.notePicked(micros);
+    return new LoadTimestamp(rows, micros, floor);
   }
 
   private boolean isFloorAheadOf(long nowMicros) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
@@ -143,6 +144,22 @@ public final class FileSender {
     return end.length == 0 || cell.compareRow(end) < 0;
   }
 
+  private static AppendCellsReply unlessBusy(AppendCellsReply reply) {
+    if (reply.getBusy()) {
+      throw new NoTurnException();
+    }
+    return reply;
+  }
+
+  /** The server is at work on other files. That is no failure, however long it lasts. */
+  private static final class NoTurnException extends StatusRuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NoTurnException() {
+      super(Status.UNAVAILABLE);
+    }
+  }
+
   /** One file, or several if the range has been split meanwhile. */
   private final class RangeSender {
     private final List<SpillFile> spills;
@@ -185,7 +202,9 @@ public final class FileSender {
           return;
         } catch (ExecutionException e) {
           Status status = Status.fromThrowable(e);
-          giveUp = failures++ == 0 ? Deadline.after(environment, timeout) : giveUp;
+          boolean isWaitingItsTurn = e.getCause() instanceof NoTurnException;
+          giveUp =
+              failures++ == 0 || isWaitingItsTurn ? Deadline.after(environment, timeout) : giveUp;
           if (!MAY_PASS.contains(status.getCode())) {
             throw e;
           }
@@ -221,7 +240,11 @@ public final class FileSender {
           end.length == 0 || (shardEnd.length > 0 && Arrays.compareUnsigned(shardEnd, end) < 0)
               ? shardEnd
               : end;
-      var request = AppendCellsRequest.newBuilder().setLoad(load).setShardId(owner.shard());
+      var request =
+          AppendCellsRequest.newBuilder()
+              .setLoad(load)
+              .setShardId(owner.shard())
+              .setTakesTurns(true);
       var reply = CompletableFuture.completedFuture(AppendCellsReply.getDefaultInstance());
       PackedCell next = first;
       bytesOfOpenFile = 0;
@@ -239,7 +262,7 @@ public final class FileSender {
             .setWallMicros(environment.wallMicros())
             .setCells(UnsafeByteOperations.unsafeWrap(chunk.flip()))
             .setLast(next == null || !isBefore(next, limit));
-        reply = call(owner, request.build());
+        reply = call(owner, request.build()).thenApply(FileSender::unlessBusy);
       }
       written.accept(reply.get().getFile());
       return next;

@@ -133,10 +133,12 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
         listLost().stream().map(it -> it.path().name()).filter(unseen::contains).findFirst();
     while (lost.isEmpty() && !unseen.isEmpty()) {
       String next = unseen.first();
-      String justBefore = next.substring(0, next.length() - 1);
-      term.storage()
-          .list(StorageLayout.SORTED_FILES, justBefore, PAGE)
-          .forEach(path -> unseen.remove(path.name()));
+      String after = next.substring(0, next.length() - 1);
+      while (after.compareTo(next) < 0) {
+        List<StoragePath> page = term.storage().list(StorageLayout.SORTED_FILES, after, PAGE);
+        page.forEach(path -> unseen.remove(path.name()));
+        after = page.isEmpty() ? next : page.getLast().name();
+      }
       lost = Optional.of(next).filter(unseen::contains);
     }
     return lost;

@@ -28,6 +28,8 @@ import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.ListShardFilesReply;
+import io.refloat.protocol.control.ListShardFilesRequest;
 import io.refloat.protocol.control.MovedFile;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
@@ -215,6 +217,10 @@ public final class MembershipService {
       loads.ranking().report(server, shards, transaction.state());
     }
     return true;
+  }
+
+  public CompletableFuture<ListShardFilesReply> listShardFiles(ListShardFilesRequest request) {
+    return engine.transact(transaction -> ShardFilePages.page(transaction.state(), request));
   }
 
   public CompletableFuture<RecordManifestReply> recordManifest(RecordManifestRequest request) {

@@ -19,6 +19,7 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.environment.Backoff;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.Close;
@@ -77,11 +78,15 @@ final class CommandDispatcher {
       PendingCommand.Need need,
       ShardState shard,
       boolean isNewOpen,
+      boolean leavesFilesOut,
       Duration lease,
       boolean mayHandOver) {
     ShardCommand.Builder encode() {
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
+      if (isNewOpen && leavesFilesOut) {
+        return command.setOpenUnlisted(StateWire.open(shard, List.of(), lease));
+      }
       return switch (need.kind()) {
         case OPEN ->
             isNewOpen
@@ -209,6 +214,7 @@ final class CommandDispatcher {
         command.need,
         shard,
         isNewOpen,
+        command.leavesFilesOut(ClusterVersion.V9.isAfter(state.version().active())),
         isNewOpen ? leases.remaining(shard) : Duration.ZERO,
         handovers.isAllowed(state, shard));
   }
@@ -281,6 +287,12 @@ final class CommandDispatcher {
           reasons.computeIfAbsent(results.get(i).getMessage(), _ -> new ArrayList<>()).add(order);
         }
       }
+    }
+    // Ever more seldom, since a call is repeated for as long as it fails.
+    if (answer instanceof CallResult.Failed(Throwable cause)
+        && !failed.isEmpty()
+        && Integer.bitCount(failed.getFirst().calls) == 1) {
+      reasons.put(cause.toString(), failed);
     }
     reasons.forEach(CommandDispatcher::logFailure);
     if (!done.isEmpty()) {

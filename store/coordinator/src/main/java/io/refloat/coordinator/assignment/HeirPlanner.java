@@ -197,7 +197,9 @@ final class HeirPlanner {
     var tables = new HashSet<TableId>();
     var earlierLogs = new TreeSet<IncarnationId>();
     for (ShardState shard : shards) {
-      if (shard.goal() instanceof TargetState.Open && !shard.isQuarantined()) {
+      if (shard.goal() instanceof TargetState.Open
+          && !shard.isQuarantined()
+          && PendingCommand.fitsOneOpen(shard)) {
         plain.put(shard.id(), shard.withEditsIn(owner.incarnation(), 0));
         tables.add(shard.table());
         shard.contents().bequests().forEach(it -> earlierLogs.add(it.server()));

@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.protocol.GrpcNetwork;
 import java.util.Optional;
 
 /**
@@ -48,6 +49,9 @@ final class PendingCommand {
 
   /** Ample for a path and the numbers that go with it. */
   private static final int REFERENCE_BYTES = 128;
+
+  /** A request takes thrice its size of a server's heap, of which 84 MiB are always allowed. */
+  private static final int MOST_BYTES_OF_OPEN = 16 << 20;
 
   final Need need;
   final long bytesToReplay;
@@ -103,6 +107,17 @@ final class PendingCommand {
   /** Whether the server must be sent all that it takes to open the shard. */
   boolean isNewOpen() {
     return need.kind() == Kind.OPEN && !begun;
+  }
+
+  /** An older server refuses to ask for the files, so then every other call brings them. */
+  boolean leavesFilesOut(boolean serverMayBeOlder) {
+    boolean triesWhole =
+        serverMayBeOlder && failures > 0 && calls % 2 == 0 && bytes < GrpcNetwork.MAX_MESSAGE_BYTES;
+    return bytes > MOST_BYTES_OF_OPEN && !triesWhole;
+  }
+
+  static boolean fitsOneOpen(ShardState shard) {
+    return bytesOfOpen(shard) <= MOST_BYTES_OF_OPEN;
   }
 
   private static long bytesOfOpen(ShardState shard) {

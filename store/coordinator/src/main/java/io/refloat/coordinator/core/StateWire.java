@@ -192,6 +192,11 @@ public final class StateWire {
 
   /** All that a server needs in order to open a shard. */
   public static Open open(ShardState shard, Duration serveAfter) {
+    return open(shard, shard.contents().files(), serveAfter);
+  }
+
+  /** The same with only these of its files. */
+  public static Open open(ShardState shard, List<SortedFileRef> files, Duration serveAfter) {
     var whole = range(shard.range());
     var open =
         Open.newBuilder()
@@ -199,7 +204,7 @@ public final class StateWire {
             .setRange(whole)
             .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value())
             .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
-    for (SortedFileRef file : shard.contents().files()) {
+    for (SortedFileRef file : files) {
       open.addFiles(
           located(file)
               .setGivenUp(file.givenUp())

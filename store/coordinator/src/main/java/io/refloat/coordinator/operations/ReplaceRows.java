@@ -1,6 +1,7 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ReturningRows;
@@ -17,6 +18,7 @@ import io.refloat.procedure.Step;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Replaces a range of a table's rows by those of a snapshot, or by none: a restore, a range delete
@@ -62,9 +64,6 @@ public record ReplaceRows(
   }
 
   private Next findRows(Step<ClusterState, ClusterChange, Effect> step) {
-    if (!snapshot.isEmpty() && !step.isAnswered()) {
-      return step.send(new Effect.VerifySnapshot(step.id(), snapshot)).waitFor(step.id());
-    }
     sourceIn(step.state())
         .map(Snapshot::head)
         .map(
@@ -81,12 +80,44 @@ public record ReplaceRows(
   }
 
   private Next flush(Step<ClusterState, ClusterChange, Effect> step) {
+    if (step.isAnswered()) {
+      return step.done();
+    }
+    Optional<ShardState> fragmented = fragmentedShard(step.state());
+    if (fragmented.isPresent()) {
+      return step.waitFor(fragmented.get().id());
+    }
     Optional<ShardState> next = walk(step).flatMap(ShardWalk::flushThoseThatServe);
     RowKey reached = next.flatMap(it -> it.range().clippedTo(range)).orElse(range).start();
     if (!reached.equals(flushedBelow)) {
       step.remember(new ReplaceRows(table, range, snapshot, options, undoable, reached));
     }
-    return next.map(it -> step.waitFor(it.id())).orElseGet(step::done);
+    return next.map(it -> step.waitFor(it.id())).orElseGet(() -> verify(step));
+  }
+
+  /** As late as the shards still serve, since a flush can take minutes. */
+  private Next verify(Step<ClusterState, ClusterChange, Effect> step) {
+    return snapshot.isEmpty()
+        ? step.done()
+        : step.send(new Effect.VerifySnapshot(step.id(), snapshot)).waitFor(step.id());
+  }
+
+  /**
+   * One at an end of the range, which its server must compact first. Each cut adds a reference for
+   * every file, and each close cancels the compaction that would remove them.
+   */
+  private Optional<ShardState> fragmentedShard(ClusterState state) {
+    return Stream.of(range.start(), range.end())
+        .filter(key -> !key.isUnbounded())
+        .map(key -> new RowKeyRange(key, RowKey.UNBOUNDED))
+        .flatMap(
+            from ->
+                state
+                    .tableNamed(table)
+                    .flatMap(it -> state.shardsIn(it, from).findFirst())
+                    .stream())
+        .filter(it -> it.phase() != Assignment.Phase.CLOSED && it.contents().isFragmented())
+        .findFirst();
   }
 
   private Next withdraw(Step<ClusterState, ClusterChange, Effect> step) {

@@ -18,6 +18,9 @@ public record ShardContents(
   /** However short the tail, an heir must open runs, and meet a backlog with nothing cached. */
   private static final long BYTES_PER_BEQUEST = 1 << 20;
 
+  /** More than the files at which writes stop, so that writers alone never come to it. */
+  private static final int MOST_FRAGMENTS = 96;
+
   public ShardContents {
     files = List.copyOf(files);
     bequests = List.copyOf(bequests);
@@ -108,6 +111,17 @@ public record ShardContents(
       file.range().clippedTo(range).ifPresent(gone -> parts.add(file.withRange(gone).asCleared()));
     }
     return withFiles(parts);
+  }
+
+  /** Whether compactions lag far behind cuts. A bulk load's files count only for their cuts. */
+  public boolean isFragmented() {
+    if (files.size() <= MOST_FRAGMENTS) {
+      return false;
+    }
+    List<SortedFileRef> live = withoutClearedFiles().files;
+    long loaded =
+        live.stream().filter(it -> it.loadEpoch() != 0).map(SortedFileRef::path).distinct().count();
+    return live.size() - loaded > MOST_FRAGMENTS;
   }
 
   ShardContents withoutClearedFiles() {

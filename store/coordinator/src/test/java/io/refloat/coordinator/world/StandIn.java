@@ -148,7 +148,7 @@ public final class StandIn {
     }
     boolean done =
         switch (command.getKindCase()) {
-          case OPEN, INQUIRY -> open(command, request.getDeadLogsList());
+          case OPEN, OPEN_UNLISTED, INQUIRY -> open(command, request.getDeadLogsList());
           case FLUSH, COMPACT -> flush(command);
           case CLOSE -> close(command);
           case KIND_NOT_SET -> throw new IllegalArgumentException("no command");

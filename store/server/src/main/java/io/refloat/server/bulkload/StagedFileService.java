@@ -64,6 +64,11 @@ public final class StagedFileService {
 
   private record Chunk(long load, long file, int number) {}
 
+  /** It passes by itself, since a file that gets no further chunk is given up. */
+  private static final class BusyException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   public StagedFileService(
       Supplier<DataService.@Nullable Desk> desk,
       ServerClock clock,
@@ -94,6 +99,11 @@ public final class StagedFileService {
     long heapBytes = (long) HEAP_PER_CHUNK_BYTE * request.getCells().size();
     try (var _ = budget.reserve(MemoryBudget.Use.COMPACTION, heapBytes)) {
       return AppendCellsReply.newBuilder().setFile(append(request)).build();
+    } catch (BusyException _) {
+      if (!request.getTakesTurns()) {
+        throw unavailable("the server is writing " + MOST_OPEN_FILES + " such files already");
+      }
+      return AppendCellsReply.newBuilder().setBusy(true).build();
     } catch (StorageException e) {
       throw e.reason() == StorageException.Reason.FULL
           ? full()
@@ -156,7 +166,7 @@ public final class StagedFileService {
     long now = clock.now().micros();
     RowTimestamps timestamps = settle(request.getLoad(), hosted, shard.timestampForLoad());
     if (!room.tryAcquire()) {
-      throw unavailable("the server is writing " + MOST_OPEN_FILES + " such files already");
+      throw new BusyException();
     }
     try {
       var path = new StoragePath(StorageLayout.sortedFile(load.getFolderEpoch(), file));

@@ -112,7 +112,7 @@ public final class CommandHandler {
     for (ShardCommand command : request.getCommandsList()) {
       results.add(
           switch (command.getKindCase()) {
-            case OPEN -> open(command, openings, awaitsTime);
+            case OPEN, OPEN_UNLISTED -> open(command, openings, awaitsTime);
             case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
             case COMPACT -> compact(command);
@@ -142,7 +142,7 @@ public final class CommandHandler {
     if (awaitsTime) {
       return failed("the latest step of the cluster's time is not known here yet");
     }
-    Supplier<Schema> schema = schemas.follow(command.getOpen().getTableId());
+    Supplier<Schema> schema = schemas.follow(ControlWire.openOf(command).getTableId());
     if (schema == null) {
       return failed("the schema of the table has not been sent");
     }
@@ -226,7 +226,7 @@ public final class CommandHandler {
   /** A failed open is kept until it has been reported. Sent again after that, it starts afresh. */
   private synchronized void forgetIfOpenFailed(ShardCommand command) {
     HostedShard shard = addressedBy(command);
-    boolean isOpen = command.hasOpen() || command.hasInquiry();
+    boolean isOpen = command.hasOpen() || command.hasOpenUnlisted() || command.hasInquiry();
     if (isOpen && shard != null && shard.isLeaving() && !shard.hasServed()) {
       shards.remove(shard);
     }

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 
 /** Between the messages of {@code control.proto} and the server's own types. */
 public final class ControlWire {
@@ -42,22 +41,28 @@ public final class ControlWire {
     return new KeyRange(range.getStart().toByteArray(), range.getEnd().toByteArray());
   }
 
+  static Open openOf(ShardCommand command) {
+    return command.hasOpenUnlisted() ? command.getOpenUnlisted() : command.getOpen();
+  }
+
   static ShardAssignment decodeOpen(
       ShardCommand command, LongFunction<FencedWal> deadLogs, long arrivedNanos) {
-    Open open = command.getOpen();
+    Open open = openOf(command);
     KeyRange range = decode(open.getRange());
     Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
     return new ShardAssignment(
-        new HostedShardId(command.getShardId()),
-        open.getTableId(),
-        new Epoch(command.getEpoch()),
-        range,
-        decodeFiles(open, it -> !it.getGivenUp() && !it.getCleared()),
-        open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
-        open.getFilesLostThroughEpoch(),
-        decodeFiles(open, it -> it.getGivenUp() && !it.getCleared()),
-        decodeFiles(open, it -> !it.getGivenUp() && it.getCleared()),
-        arrivedNanos + wait.toNanos());
+            new HostedShardId(command.getShardId()),
+            open.getTableId(),
+            new Epoch(command.getEpoch()),
+            range,
+            List.of(),
+            open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
+            open.getFilesLostThroughEpoch(),
+            List.of(),
+            List.of(),
+            arrivedNanos + wait.toNanos(),
+            command.hasOpenUnlisted())
+        .withFiles(open.getFilesList(), ControlWire::decodeFile);
   }
 
   /** A limit on age that is still being raised is taken to have ended at {@code now}. */
@@ -128,15 +133,15 @@ public final class ControlWire {
         .build();
   }
 
-  private static List<FileRef> decodeFiles(Open open, Predicate<SortedFile> wanted) {
-    return open.getFilesList().stream().filter(wanted).map(ControlWire::decodeFile).toList();
+  static FileRef decodeFile(SortedFile file) {
+    return decodeFile(file, decode(file.getRange()));
   }
 
-  static FileRef decodeFile(SortedFile file) {
+  static FileRef decodeFile(SortedFile file, KeyRange range) {
     return new FileRef(
         new StoragePath(file.getPath()),
         file.getBytes(),
-        decode(file.getRange()),
+        range,
         Locator.fromBytes(file.getLocator().toByteArray()),
         file.getLoadEpoch());
   }

@@ -7,6 +7,8 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.FileChange;
+import io.refloat.protocol.control.ListShardFilesReply;
+import io.refloat.protocol.control.ListShardFilesRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.MovedFile;
 import io.refloat.protocol.control.RecordFilesReply;
@@ -75,6 +77,11 @@ public final class FileReports {
   /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
   public boolean record(RecordManifestRequest manifest) throws InterruptedException {
     return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest).getRecorded();
+  }
+
+  /** Blocks, and tries only once: an open that fails is sent again. */
+  ListShardFilesReply listRecorded(ListShardFilesRequest request) {
+    return coordinator.call(MembershipGrpc.getListShardFilesMethod(), request, callTimeout).join();
   }
 
   /** Never blocks, and tries only once: whatever has moved is reported in each round. */

@@ -24,6 +24,7 @@ public final class FlushTracker {
   private final UnflushedWalBytes backlog;
   private final long openedNanos;
   private final boolean hasBequests;
+  private final boolean hasClearedFiles;
   private final List<Wait> waits = new ArrayList<>();
   private final Deque<Report> reports = new ArrayDeque<>();
   private long gatheredNanos;
@@ -46,8 +47,10 @@ public final class FlushTracker {
   }
 
   FlushTracker(ShardAssignment assignment, Environment environment) {
-    // Like a dead log, a cleared file takes up room until the first flush.
-    hasBequests = !assignment.bequests().isEmpty() || !assignment.cleared().isEmpty();
+    // Like a dead log, a cleared file takes up room until the first flush. Any file that
+    // the command has left unlisted may be one.
+    hasClearedFiles = assignment.isUnlisted() || !assignment.cleared().isEmpty();
+    hasBequests = !assignment.bequests().isEmpty() || hasClearedFiles;
     this.environment = environment;
     backlog = new UnflushedWalBytes(environment);
     openedNanos = environment.nanos();
@@ -131,6 +134,11 @@ public final class FlushTracker {
   /** Whether its bequests were gathered before {@code nanos}, and still keep a dead log. */
   public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
     return hasBequests && !written.inheritance() && gatheredNanos - nanos < 0;
+  }
+
+  /** Whether it was opened before {@code nanos}, and still keeps the files of deleted rows. */
+  public synchronized boolean hasClearedFilesFromBefore(long nanos) {
+    return hasClearedFiles && hasUnwrittenBequestsFromBefore(nanos);
   }
 
   /** Whether a command is waiting for a flush that has not been made. */

@@ -188,7 +188,11 @@ public final class HostedShard {
   public void compact(Shard shard, LongConsumer pace) throws InterruptedException {
     Requested awaited = dueCompaction;
     if (awaited == null && !fullCompactionWanted) {
-      shard.compact(this::isLeaving, pace);
+      if (shard.needsCompaction()) {
+        shard.compact(this::isLeaving, pace);
+      } else if (shard.needsSurvey()) {
+        shard.survey(this::isLeaving, pace);
+      }
       return;
     }
     shard.compactAll(this::isLeaving, pace);
@@ -214,6 +218,21 @@ public final class HostedShard {
 
   ShardAssignment assignment() {
     return assignment;
+  }
+
+  /** Blocks, if the files must be asked for. */
+  ShardAssignment assignmentWithFiles(LongConsumer progress) {
+    ShardAssignment given = assignment;
+    if (!given.isUnlisted()) {
+      return given;
+    }
+    return UnlistedFiles.addTo(
+        given,
+        request -> {
+          var page = host.reports().listRecorded(request);
+          progress.accept(page.getSerializedSize());
+          return page;
+        });
   }
 
   CompletableFuture<CommandOutcome> opened() {

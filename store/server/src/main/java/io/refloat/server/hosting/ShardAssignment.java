@@ -1,15 +1,19 @@
 package io.refloat.server.hosting;
 
+import io.refloat.protocol.control.SortedFile;
 import io.refloat.server.recovery.UnflushedEdits;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A shard as the coordinator gave it to this server.
  *
  * @param serveFromNanos until then, the last owner's read lease may still run
+ * @param isUnlisted the command left its files out, which must be asked for
  */
 record ShardAssignment(
     HostedShardId shard,
@@ -21,7 +25,24 @@ record ShardAssignment(
     long filesLostThroughEpoch,
     List<FileRef> givenUp,
     List<FileRef> cleared,
-    long serveFromNanos) {
+    long serveFromNanos,
+    boolean isUnlisted) {
+  ShardAssignment withFiles(List<SortedFile> all, Function<SortedFile, FileRef> decode) {
+    Function<Predicate<SortedFile>, List<FileRef>> those =
+        wanted -> all.stream().filter(wanted).map(decode).toList();
+    return new ShardAssignment(
+        shard,
+        table,
+        epoch,
+        range,
+        those.apply(it -> !it.getGivenUp() && !it.getCleared()),
+        bequests,
+        filesLostThroughEpoch,
+        those.apply(it -> it.getGivenUp() && !it.getCleared()),
+        those.apply(it -> !it.getGivenUp() && it.getCleared()),
+        serveFromNanos,
+        isUnlisted);
+  }
 
   /** For a shard that has been loaded, and so will outlive the files and logs that it came from. */
   ShardAssignment withoutSources() {
@@ -35,6 +56,7 @@ record ShardAssignment(
         filesLostThroughEpoch,
         List.of(),
         List.of(),
-        serveFromNanos);
+        serveFromNanos,
+        isUnlisted);
   }
 }

@@ -185,19 +185,19 @@ public final class ShardOpener {
       List<ReplaySource> inheritances,
       long replayMemoryBytes,
       boolean storageIsFull) {
-    ShardAssignment given = shard.assignment();
-    var opening =
-        new OpenSpec(
-            given.epoch(),
-            given.range(),
-            given.files(),
-            inheritances,
-            replayMemoryBytes,
-            given.filesLostThroughEpoch(),
-            given.givenUp(),
-            given.cleared(),
-            storageIsFull ? Optional.of(rebuilt) : Optional.empty());
     try {
+      ShardAssignment given = shard.assignmentWithFiles(counters.recoveryBytes()::add);
+      var opening =
+          new OpenSpec(
+              given.epoch(),
+              given.range(),
+              given.files(),
+              inheritances,
+              replayMemoryBytes,
+              given.filesLostThroughEpoch(),
+              given.givenUp(),
+              given.cleared(),
+              storageIsFull ? Optional.of(rebuilt) : Optional.empty());
       shard.load(
           Shard.open(
               context,
@@ -212,7 +212,7 @@ public final class ShardOpener {
     counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
     counters.editsReplayed().add(shard.ledger().replayEdits());
     inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
-    long wait = given.serveFromNanos() - environment.nanos();
+    long wait = shard.assignment().serveFromNanos() - environment.nanos();
     if (wait > 0) {
       environment.after(Duration.ofNanos(wait), shard::serve);
     } else {

@@ -68,7 +68,10 @@ final class CompactionScheduler {
         sights.stream()
             .filter(sight -> !sight.hosted().isLeaving())
             .filter(
-                sight -> sight.hosted().wantsFullCompaction() || sight.shard().needsCompaction())
+                sight ->
+                    sight.hosted().wantsFullCompaction()
+                        || sight.shard().needsCompaction()
+                        || sight.shard().needsSurvey())
             .sorted(comparingInt(ShardSample::files).reversed())
             .toList();
     setRate(due);

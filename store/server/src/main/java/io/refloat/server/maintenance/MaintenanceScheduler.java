@@ -56,6 +56,9 @@ public final class MaintenanceScheduler {
 
   private static final int MAX_FILES_PER_SHARD = 64;
 
+  /** A shard that was opened with too many, as after a load, takes writes until it gains these. */
+  private static final int MOST_FILES_GAINED = 16;
+
   /** The clients' backlog comes first: a dead log is as durable as a file. */
   private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
 
@@ -290,6 +293,10 @@ public final class MaintenanceScheduler {
                 sight.pinsLogOffset() < end - thresholds.logBytesOf(sight.hosted().epoch(), space)
                     || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
                     || (sight.shard().needsFlushForReads() && !sight.isBehind())
+                    || sight
+                        .hosted()
+                        .ledger()
+                        .hasClearedFilesFromBefore(now - BEQUESTS_WAIT.toNanos())
                     || isOld(sight, now, space, busy))
         .sorted(comparingLong(ShardSample::pinsLogOffset))
         .forEach(sight -> flush(sight, FLUSHES));
@@ -351,7 +358,9 @@ public final class MaintenanceScheduler {
     if (unsaved != null && unsaved.bytes() >= thresholds.shardLimit()) {
       return "the shard has too many unflushed edits";
     }
-    if (sight.files() >= MAX_FILES_PER_SHARD && sight.shard().needsCompaction()) {
+    if (sight.files()
+            >= Math.max(MAX_FILES_PER_SHARD, sight.shard().fewestFiles() + MOST_FILES_GAINED)
+        && sight.shard().needsCompaction()) {
       return "the shard has too many files until it is compacted";
     }
     return null;

@@ -5,6 +5,7 @@ import io.refloat.shard.file.SortedFile;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 public record CompactionPlan(List<SortedFile> inputs, CompactionScope reach) {
   private static final int FEWEST_INPUTS = 4;
   private static final int MOST_INPUTS = 12;
+
+  /** With the longest keys, the report of so many is still one that a coordinator takes. */
+  private static final int MOST_REPORTED = 1_024;
+
+  private static final int FILES_WHEN_FAR_BEHIND = 64;
+  private static final long MOST_BYTES_OF_WIDE_MERGE = 64 << 20;
 
   /** Smaller files count as this large: a trip to storage costs more than their bytes do. */
   private static final long SMALL_FILE_BLOCKS = 4;
@@ -48,6 +55,42 @@ public record CompactionPlan(List<SortedFile> inputs, CompactionScope reach) {
   /** These of a shard's files, whatever their sizes and however few. */
   public static CompactionPlan ofAll(List<SortedFile> inputs, List<SortedFile> files) {
     return new CompactionPlan(byAge(inputs), CompactionScope.of(inputs, files));
+  }
+
+  /**
+   * For a shard that a load or range deletes have left with very many files: the most neighbours
+   * that one brief merge can take. Null if those are no more than an ordinary one takes.
+   */
+  static @Nullable CompactionPlan ofManySmall(List<SortedFile> byAge) {
+    if (byAge.size() < FILES_WHEN_FAR_BEHIND) {
+      return null;
+    }
+    var pieces =
+        byAge.stream().collect(Collectors.groupingBy(it -> it.ref().path(), Collectors.counting()));
+    long[] sizes =
+        byAge.stream()
+            .mapToLong(it -> it.ref().bytes() / pieces.getOrDefault(it.ref().path(), 1L))
+            .toArray();
+    List<SortedFile> widest = List.of();
+    long bytes = 0;
+    int from = 0;
+    for (int to = 0; to < sizes.length; to++) {
+      bytes += sizes[to];
+      while (bytes > MOST_BYTES_OF_WIDE_MERGE || to - from >= MOST_REPORTED) {
+        bytes -= sizes[from++];
+      }
+      if (to + 1 - from > widest.size()) {
+        widest = byAge.subList(from, to + 1);
+      }
+    }
+    return widest.size() > MOST_INPUTS ? ofAll(widest, byAge) : null;
+  }
+
+  /** The newest of the inputs, as many as one report can name. */
+  public CompactionPlan reportable(List<SortedFile> files) {
+    return inputs.size() <= MOST_REPORTED
+        ? this
+        : ofAll(inputs.subList(inputs.size() - MOST_REPORTED, inputs.size()), files);
   }
 
   /** The oldest first. */

@@ -2,6 +2,7 @@ package io.refloat.shard.compaction;
 
 import io.refloat.shard.cells.TombstoneCounts;
 import io.refloat.shard.file.FileSummary;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +28,16 @@ public final class CompactionPolicy {
 
   private static final long MOST_MICROS_BETWEEN_LOOKS = TimeUnit.MINUTES.toMicros(1);
 
+  /** So often within that limit, files that have no summary are surveyed again. */
+  private static final int SURVEYS_PER_AGE = 16;
+
   private final int blockBytes;
 
   // Guarded by this.
   private @Nullable Choice last;
+
+  /** The last for which a survey has found too little, or could find nothing. */
+  private @Nullable Choice surveyed;
 
   /** What still looked dead in the last output, so that a wrong estimate costs one rewrite only. */
   private Map<SortedFile, Long> overestimated = Map.of();
@@ -63,6 +70,37 @@ public final class CompactionPolicy {
     return last.plan;
   }
 
+  /** Whether there may be garbage that neither {@link #plan} nor an earlier survey has seen. */
+  public synchronized boolean isDue(GarbageSurvey survey) {
+    if (surveyed != null && surveyed.holdsFor(survey.files(), survey.garbage())) {
+      return false;
+    }
+    boolean isDue = isWorthAFile(bytesOf(survey.files())) && survey.mayFindAny();
+    if (!isDue) {
+      settle(survey);
+    }
+    return isDue;
+  }
+
+  /** Reads the files. A purge promises its space, so what was cut out need be no large part. */
+  public boolean findsMuch(GarbageSurvey survey, ReadScope scope) {
+    List<SortedFile> files = survey.files();
+    return isWorthAFile(survey.bytesCutOut(scope))
+        || isMuch((long) (survey.deadFraction(scope) * (double) bytesOf(files)), files);
+  }
+
+  /** No survey is due again until something changes. */
+  public synchronized void settle(GarbageSurvey survey) {
+    long goodFor =
+        survey.garbage().schema().families().stream()
+            .filter(it -> it.maxAgeMicros() > 0 && survey.dependsOnTime())
+            .mapToLong(
+                it -> Math.max(it.maxAgeMicros() / SURVEYS_PER_AGE, MOST_MICROS_BETWEEN_LOOKS))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    surveyed = new Choice(survey.files(), survey.garbage(), goodFor, null);
+  }
+
   /** Takes in the result of a compaction, and the garbage as it was reckoned when that began. */
   public synchronized void compacted(CompactionPlan plan, SortedFile output, Garbage before) {
     if (plan.reach() == CompactionScope.FROM_THE_START) {
@@ -81,13 +119,15 @@ public final class CompactionPolicy {
     if (isMuch(bytesOf(dead), dead)) {
       return CompactionPlan.ofAll(dead, byAge);
     }
-    CompactionPlan plan = forGarbage(byAge, garbage);
+    CompactionPlan wide = CompactionPlan.ofManySmall(byAge);
+    CompactionPlan plan = wide != null ? wide : forGarbage(byAge, garbage);
     return plan != null ? plan : TimeWindows.plan(byAge, garbage.schema(), blockBytes);
   }
 
   /** The oldest files, up to the one with which the most is gained, if anything is. */
   private @Nullable CompactionPlan forGarbage(List<SortedFile> byAge, Garbage garbage) {
     long deadBytes = 0;
+    long bytesSoFar = 0;
     double mostGained = 0;
     int best = 0;
     for (int i = 0; i < byAge.size(); i++) {
@@ -96,7 +136,8 @@ public final class CompactionPolicy {
       FileSummary summary = file.summary();
       deadBytes += garbage.bytesPastLimits(file) - overestimated.getOrDefault(file, 0L);
       deadBytes += summary == null ? 0 : garbage.bytesDeleted(summary.tombstones(), soFar);
-      double gained = deadBytes - MOST_GARBAGE * bytesOf(soFar);
+      bytesSoFar += file.cellBytes();
+      double gained = deadBytes - MOST_GARBAGE * bytesSoFar;
       if (gained >= mostGained) {
         mostGained = gained;
         best = i + 1;
@@ -112,8 +153,11 @@ public final class CompactionPolicy {
   }
 
   private boolean isMuch(long deadBytes, List<SortedFile> of) {
-    return deadBytes >= (long) FEWEST_DEAD_BLOCKS * blockBytes
-        && deadBytes >= MOST_GARBAGE * bytesOf(of);
+    return isWorthAFile(deadBytes) && deadBytes >= MOST_GARBAGE * bytesOf(of);
+  }
+
+  private boolean isWorthAFile(long deadBytes) {
+    return deadBytes >= (long) FEWEST_DEAD_BLOCKS * blockBytes;
   }
 
   private static long bytesOf(List<SortedFile> files) {

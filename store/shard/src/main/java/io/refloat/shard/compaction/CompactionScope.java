@@ -3,6 +3,7 @@ package io.refloat.shard.compaction;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
 import java.util.List;
+import java.util.Set;
 
 /** How much of its rows' history a rewrite sees, which decides what it can know to be dead. */
 public enum CompactionScope {
@@ -20,9 +21,10 @@ public enum CompactionScope {
   public static CompactionScope of(List<SortedFile> inputs, List<SortedFile> files) {
     Sequence oldest = inputs.stream().map(SortedFile::oldest).reduce(Sequence.LAST, Sequence::min);
     Sequence newest = inputs.stream().map(SortedFile::newest).reduce(Sequence.FIRST, Sequence::max);
+    Set<SortedFile> taken = Set.copyOf(inputs);
     List<SortedFile> notLater =
         files.stream()
-            .filter(file -> !inputs.contains(file) && !newest.isBefore(file.oldest()))
+            .filter(file -> !taken.contains(file) && !newest.isBefore(file.oldest()))
             .toList();
     if (notLater.isEmpty()) {
       return FROM_THE_START;

@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.shard.cells.BlockCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +21,19 @@ public record FileSample(long bytes, List<byte[]> rows) {
   public record Extent(SortedFile file, long from, long to) {
     /** Reads only indexes. */
     public static Extent of(SortedFile file, ReadScope scope) {
-      KeyRange range = file.ref().range();
+      return of(file, file.ref().range(), row -> offsetOf(row, file, scope));
+    }
+
+    /** That of any rows, exact also where one block names many large values. Reads two blocks. */
+    public static Extent withValues(SortedFile file, KeyRange range, ReadScope scope) {
+      return of(file, range, row -> offsetOfValues(row, file, scope));
+    }
+
+    private static Extent of(SortedFile file, KeyRange range, ToLongFunction<byte[]> offsets) {
       return new Extent(
           file,
-          range.start().length == 0 ? 0 : offsetOf(range.start(), file, scope),
-          range.end().length == 0 ? file.topIndex().offset() : offsetOf(range.end(), file, scope));
+          range.start().length == 0 ? 0 : offsets.applyAsLong(range.start()),
+          range.end().length == 0 ? file.topIndex().offset() : offsets.applyAsLong(range.end()));
     }
 
     public long bytes() {
@@ -49,10 +59,61 @@ public record FileSample(long bytes, List<byte[]> rows) {
     return new FileSample(extent.bytes(), rows);
   }
 
+  /**
+   * A copy of a cell of the block that lies at an offset, or whose large values do: the one at
+   * {@code fraction} of all their bytes. Only its key may be used.
+   */
+  public static @Nullable StoredCell cellNear(
+      long offset, double fraction, SortedFile file, ReadScope scope) {
+    StoredCell entry = findBlock(index -> firstEndingAfter(offset, index), file, scope);
+    if (entry == null) {
+      return null;
+    }
+    byte[] block = file.uncachedBlock(IndexEntry.of(entry).extent(), scope);
+    double left = 0;
+    BlockCursor cells = keysIn(block);
+    for (StoredCell cell = cells.next(); cell != null; cell = cells.next()) {
+      left += fraction * (Long.BYTES + cell.columnBytes());
+    }
+    cells = keysIn(block);
+    for (StoredCell cell = cells.next(); cell != null; cell = cells.next()) {
+      left -= Long.BYTES + cell.columnBytes();
+      if (left < 0) {
+        StoredCell found = cell.copy();
+        if (file.ref().loadEpoch() != 0) {
+          found.setVersion(found.timestamp(), file.newest().epoch(), file.newest().counter());
+        }
+        return found;
+      }
+    }
+    return null;
+  }
+
   /** Of the block in which the row would begin, or else of the end of the cells. */
   private static long offsetOf(byte[] row, SortedFile file, ReadScope scope) {
     StoredCell entry = findBlock(index -> index.seek(StoredCell.beforeRow(row)), file, scope);
     return (entry == null ? file.topIndex() : IndexEntry.of(entry).extent()).offset();
+  }
+
+  /** The large values of a block's cells lie before it, in their order. */
+  private static long offsetOfValues(byte[] row, SortedFile file, ReadScope scope) {
+    StoredCell key = StoredCell.beforeRow(row);
+    StoredCell entry = findBlock(index -> index.seek(key), file, scope);
+    if (entry == null) {
+      return file.topIndex().offset();
+    }
+    BlockHandle block = IndexEntry.of(entry).extent();
+    BlockCursor cells = keysIn(file.uncachedBlock(block, scope));
+    for (StoredCell cell = cells.seek(key); cell != null; cell = cells.next()) {
+      if (cell.isChunked()) {
+        return ValueChunks.extents(cell.value()).getFirst().offset();
+      }
+    }
+    return block.offset();
+  }
+
+  private static BlockCursor keysIn(byte[] block) {
+    return CellBlockBuilder.cursorOf(block, (_, _, _) -> {});
   }
 
   /** An index lies after all that it points to, so this serves at every level. */

@@ -83,12 +83,13 @@ public final class SalvagedCells {
     for (long offset = stretch.start(); offset <= stretch.end(); ) {
       BlockSearch.Found found = search.at(offset);
       if (found instanceof BlockSearch.Block(BlockHandle extent, byte[] bytes)) {
-        note(extent, bytes);
+        note(extent, bytes, ofRuns);
         lastBlock = extent;
         offset = extent.end();
         continue;
       }
-      boolean holds = found == BlockSearch.Nothing.CUT_SHORT;
+      boolean holds =
+          found == BlockSearch.Nothing.CUT_SHORT && stretch.end() < stretch.file().length();
       if (found instanceof BlockSearch.End(Footer footer)
           && (ofRuns || offset + Footer.BYTES == stretch.file().length())) {
         noteEnding(offset, footer, lastBlock);
@@ -115,13 +116,13 @@ public final class SalvagedCells {
     }
   }
 
-  private void note(BlockHandle extent, byte[] block) {
+  private void note(BlockHandle extent, byte[] block, boolean ofRuns) {
     var chunks = new ArrayList<BlockHandle>();
     StoredCell previous = null;
     boolean ascends = false;
     boolean isWanted = false;
     boolean isIndex = true;
-    long indexed = 0;
+    var indexed = new BlockHandle(0, 0);
     try {
       var cells =
           CellBlockBuilder.cursorOf(
@@ -133,15 +134,17 @@ public final class SalvagedCells {
         ascends = previous != null ? ascends : last != null && last.compareTo(cell) < 0;
         isWanted |= wanted.test(cell);
         BlockHandle entry = isIndex && !cell.isChunked() ? IndexEntry.extentIn(cell) : null;
-        isIndex = entry != null && entry.offset() >= indexed && entry.end() <= extent.offset();
-        indexed = entry != null ? entry.end() : indexed;
+        isIndex =
+            entry != null && entry.offset() >= indexed.end() && entry.end() <= extent.offset();
+        indexed = entry != null ? entry : indexed;
         cell.forEachPartOfValue(_ -> {});
         previous = cell.copy();
       }
     } catch (CorruptDataException _) {
       return; // a filter, a checkpoint or a chunk
     }
-    if (!isIndex) {
+    // The places in an index of a run count from where that begins, which is not known.
+    if (!isIndex || (previous != null && !ofRuns && isNoBlock(indexed))) {
       // The last chunk was written just before the block.
       long origin = extent.offset() - (chunks.isEmpty() ? 0 : chunks.getLast().end());
       long chunksFrom = origin + (chunks.isEmpty() ? 0 : chunks.getFirst().offset());
@@ -185,6 +188,19 @@ public final class SalvagedCells {
       }
     }
     return cursors;
+  }
+
+  /** False if its bytes are lost, so that nobody can tell. */
+  private boolean isNoBlock(BlockHandle extent) {
+    if (!isSound(extent.offset(), extent.end())) {
+      return false;
+    }
+    try {
+      var _ = load(extent);
+      return false;
+    } catch (CorruptDataException _) {
+      return true;
+    }
   }
 
   private boolean isSound(long from, long to) {

@@ -339,6 +339,10 @@ public final class SortedFile {
     }
   }
 
+  byte[] uncachedBlock(BlockHandle extent, ReadScope scope) {
+    return new BlockReader(ref.path(), reader, null, scope, false).apply(extent);
+  }
+
   BlockHandle topIndex() {
     return footer.topIndex();
   }

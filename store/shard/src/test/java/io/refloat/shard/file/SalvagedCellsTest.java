@@ -3,6 +3,7 @@ package io.refloat.shard.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.CellType;
@@ -93,6 +94,50 @@ class SalvagedCellsTest {
     assertThat(salvage(file, 0, 10, false)).isEmpty();
   }
 
+  @Test
+  void valuesThatLookLikeTheEntriesOfAnIndexAreKept() {
+    assertLookalikeIsKept(false);
+  }
+
+  @Test
+  @KnownBug(id = "N9", failsWith = "rows that are left")
+  void soAreThoseInAFileOfRuns() {
+    assertLookalikeIsKept(true);
+  }
+
+  private void assertLookalikeIsKept(boolean ofRuns) {
+    var values = new TreeMap<>(Map.of(1, bytes(BLOCK_BYTES), 2, new byte[] {1, 0, 20}));
+    byte[] file = sortedFile(values, BLOCK_BYTES);
+
+    assertThat(salvage(file, file.length - 1, file.length, ofRuns).keySet())
+        .as("rows that are left")
+        .containsExactly(1, 2);
+  }
+
+  @Test
+  void aValueThatHoldsABlockAndTheStartOfAnEndlessOneIsNotTakenForCells() {
+    var cells = new CellBlockBuilder(new FileLayout(BLOCK_BYTES, true));
+    var _ = cells.add(cellOf(7, bytes(50)), null);
+    ByteBuffer block = cells.finish();
+    ByteBuffer value = ByteBuffer.wrap(bytes(2_000)).position(40).put(block);
+    value.putInt(random.nextInt()).putInt(0x1234 | BlockCodec.IS_ZSTD).putInt(0x1213);
+    byte[] file = sortedFile(Map.of(1, bytes(2_000)), 16 << 10);
+    // As a value lies in a block that does not compress.
+    System.arraycopy(value.array(), 0, file, 100, 1_000);
+
+    assertThat(salvage(file, 0, 10, false)).isEmpty();
+  }
+
+  private static StoredCell cellOf(int row, byte[] value) {
+    var in = new ByteReader(ByteBuffer.allocate(4 + value.length).putInt(row).put(value).array());
+    var cell = new StoredCell();
+    cell.readRow(in, 4);
+    cell.readColumn(CellType.PUT, 1, in, 0);
+    cell.setVersion(1, 1, 1);
+    cell.readValue(in, value.length);
+    return cell;
+  }
+
   private static String textOf(byte[] bytes) {
     return new String(bytes, StandardCharsets.ISO_8859_1);
   }
@@ -116,17 +161,7 @@ class SalvagedCellsTest {
             bytes ->
                 out.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining()),
             new FileLayout(blockBytes, true));
-    values.forEach(
-        (row, value) -> {
-          var in =
-              new ByteReader(ByteBuffer.allocate(4 + value.length).putInt(row).put(value).array());
-          var cell = new StoredCell();
-          cell.readRow(in, 4);
-          cell.readColumn(CellType.PUT, 1, in, 0);
-          cell.setVersion(1, 1, 1);
-          cell.readValue(in, value.length);
-          writer.add(cell);
-        });
+    values.forEach((row, value) -> writer.add(cellOf(row, value)));
     writer.finish(new WriteHistorySnapshot(new Sequence(1, 1), 0, new byte[1]));
     return out.toByteArray();
   }

@@ -21,8 +21,11 @@ import io.refloat.protocol.table.Granularity;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -130,6 +133,32 @@ class BulkLoadTest extends SnapshotTestCase {
           assertThat(allVersions(session, "v").getFirst().cells())
               .extracting(it -> it.value().toStringUtf8())
               .containsExactly("later", "before");
+        });
+  }
+
+  @Test
+  void tasksWaitTheirTurnsAtABusyServerForLongerThanTheClientsTimeout() {
+    run(
+        session -> {
+          session.delayFiles(Duration.ofSeconds(15));
+          try (BulkLoad load = begin(session, "t")) {
+            var files = new ConcurrentLinkedQueue<Long>();
+            var tasks = new CompletableFuture<?>[150];
+            Arrays.setAll(
+                tasks,
+                i ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          try (BulkLoad part = session.cluster().client.joinBulkLoad(load.id())) {
+                            files.addAll(part.put("2/" + i, "f", "q", "v").writeFiles());
+                          }
+                        },
+                        task -> session.cluster().simulation.driver().start("task", task)));
+            CompletableFuture.allOf(tasks).join();
+            session.delayFiles(Duration.ZERO);
+            load.commit(List.copyOf(files));
+          }
+          assertThat(session.rows("t")).hasSize(ROWS.size() + 150);
         });
   }
 

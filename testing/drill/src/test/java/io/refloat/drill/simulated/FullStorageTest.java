@@ -9,6 +9,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -37,6 +38,30 @@ class FullStorageTest {
           assertThat(cluster.client.table("junk").scan(Scan.all()).stream()).hasSize((int) written);
           precious.write(RowChange.of("other").deleteRow());
           assertRecoversByADrop(cluster, precious);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "ST11", failsWith = "storage is full")
+  void writesResumeOnceHalfOfALargeShardIsDeleted() {
+    PlainCluster.run(
+        cluster -> {
+          Table junk = cluster.create("junk", 1);
+          IntStream.range(0, 250).forEach(_ -> junk.write(junk()));
+          cluster.client.admin().run(OperationRequest.compactTable("junk"));
+          cluster.restartAll(cluster.storage);
+          cluster.sleep(Duration.ofSeconds(60));
+          cluster.storage.setCapacity(cluster.storage.usedBytes() * 6 / 5);
+          cluster.sleep(Duration.ofSeconds(20));
+          assertThat(refusalOf(junk, put("refused"))).isPresent();
+
+          junk.scan(Scan.all()).stream()
+              .limit(125)
+              .toList()
+              .forEach(row -> junk.write(RowChange.of(row.key()).deleteRow()));
+          cluster.sleep(Duration.ofSeconds(90));
+
+          assertThat(refusalOf(junk, put("later"))).isEmpty();
         });
   }
 

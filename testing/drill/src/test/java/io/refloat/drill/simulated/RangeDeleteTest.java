@@ -22,6 +22,8 @@ import io.refloat.client.WriteResult;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,28 @@ class RangeDeleteTest extends SnapshotTestCase {
           assertThat(it.rows("t")).containsExactly("1", "5", "7", "9", "c");
           it.run(compactTable("t"));
           assertThat(it.rows("t")).containsExactly("1", "5", "7", "9", "c");
+        });
+  }
+
+  @Test
+  void rangeDeletesInARowDoNotMultiplyReferences() {
+    run(
+        it -> {
+          // As on real disks, a compaction takes longer than a range delete.
+          var slow = new Faults.Fate.Succeed(Duration.ofMillis(200), Duration.ZERO);
+          it.cluster().serverFaults =
+              (_, _) ->
+                  Thread.currentThread().getName().contains("compaction")
+                      ? slow
+                      : Faults.Fate.PROMPT;
+          for (int host = 100; host < 160; host++) {
+            it.put("t", "2/" + host);
+          }
+          for (int host = 100; host < 160; host++) {
+            it.run(deleteRange("t", copyFromUtf8("2/" + host), copyFromUtf8("2/" + host + "/")));
+            assertThat(it.admin().shardSizes("t").getFirst().getFiles()).isLessThan(300);
+          }
+          assertThat(it.rows("t")).isEqualTo(ROWS);
         });
   }
 

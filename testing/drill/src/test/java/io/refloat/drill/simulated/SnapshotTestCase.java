@@ -12,6 +12,8 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -48,6 +50,12 @@ abstract class SnapshotTestCase {
 
     List<String> rows(String table) {
       return table(table).scan(Scan.all()).stream().map(row -> row.key().toStringUtf8()).toList();
+    }
+
+    /** From now on, servers take this long to commit each sorted file. */
+    void delayFiles(Duration delay) {
+      var slow = new Faults.Fate.Succeed(delay, Duration.ZERO);
+      cluster.serverFaults = Faults.on(Faults.Call.COMMIT_FILE, StorageLayout.SORTED_FILES, slow);
     }
 
     List<StoragePath> files() {

@@ -23,6 +23,7 @@ import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Snapshots, clones and restores, with real servers in virtual time. */
@@ -140,6 +141,49 @@ class SnapshotsTest extends SnapshotTestCase {
           it.assertRefused(restoreSnapshot("s").purging(), Code.ROLLED_BACK, file.name());
           assertThat(it.rows("t")).isEqualTo(ROWS);
           it.run(deleteSnapshot("s"));
+        });
+  }
+
+  @Test
+  void aFileThatIsLostWhileARestoreFlushesSparesTheTableToo() {
+    run(
+        it -> {
+          it.run(createSnapshot("t", "s"));
+          StoragePath file = it.files().getLast();
+          it.run(compactTable("t"));
+          it.put("t", "1");
+          it.delayFiles(Duration.ofSeconds(5));
+          it.cluster()
+              .simulation
+              .driver()
+              .after(Duration.ofSeconds(2), () -> it.cluster().storage.delete(file));
+
+          it.assertRefused(restoreSnapshot("s").purging(), Code.ROLLED_BACK, file.name());
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+          it.run(deleteSnapshot("s"));
+        });
+  }
+
+  @Test
+  void aFileIsNotCalledLostBecauseThousandsAreListedJustBeforeIt() {
+    run(
+        it -> {
+          it.run(createSnapshot("t", "s"));
+          String name = it.files().getFirst().name();
+          List<StoragePath> others =
+              IntStream.range(0, 5_000)
+                  .mapToObj(i -> new StoragePath(name.substring(0, name.length() - 1) + "0" + i))
+                  .toList();
+          for (StoragePath other : others) {
+            try (var file = it.cluster().storage.createFile(other)) {
+              var _ = file.commit();
+            }
+          }
+
+          it.run(restoreSnapshot("s"));
+
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+          others.forEach(it.cluster().storage::delete);
         });
   }
 
