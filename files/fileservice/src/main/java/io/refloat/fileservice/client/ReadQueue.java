@@ -12,14 +12,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reads from one file node. A small read costs far less than the call that carries it, and
  * shards that have just been opened make thousands at once. So those that come while the node is
- * busy with earlier ones go together in the next call; a lone read waits for nothing. Thread-safe.
+ * busy with earlier ones go together in the next call; a lone read waits for nothing. Those that a slow node hands back go first in the next. Thread-safe.
  */
 final class ReadQueue {
 
@@ -33,7 +33,7 @@ final class ReadQueue {
   private final Duration timeout;
 
   // Guarded by this.
-  private final Queue<Read> waiting = new ArrayDeque<>();
+  private final Deque<Read> waiting = new ArrayDeque<>();
   private int calls;
 
   private record Read(ReadRequest request, CompletableFuture<ReadReply> reply) {}
@@ -97,6 +97,11 @@ final class ReadQueue {
     }
     synchronized (this) {
       calls--;
+      for (int i = reads.size() - 1; i >= 0; i--) {
+        if (isHandedBack(reply.getResults(i))) {
+          waiting.addFirst(reads.get(i));
+        }
+      }
     }
     sendIfThereIsRoom();
     for (int i = 0; i < reads.size(); i++) {
@@ -115,10 +120,14 @@ final class ReadQueue {
     reads.forEach(read -> read.reply().completeExceptionally(failure));
   }
 
+  private static boolean isHandedBack(ReadManyReply.Result result) {
+    return result.getCode() == WireBytes.READ_NOT_BEGUN.value();
+  }
+
   private static void answer(Read read, ReadManyReply.Result result) {
     if (result.hasReply()) {
       read.reply().complete(result.getReply());
-    } else {
+    } else if (!isHandedBack(result)) {
       Status status = Status.fromCodeValue(result.getCode());
       read.reply()
           .completeExceptionally(

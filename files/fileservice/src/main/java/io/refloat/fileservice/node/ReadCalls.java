@@ -1,5 +1,11 @@
 package io.refloat.fileservice.node;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.time.Duration;
+import io.refloat.protocol.files.ReadManyReply.Result;
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Callbacks;
 import com.google.common.io.Closer;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -35,6 +41,13 @@ final class ReadCalls implements AutoCloseable {
   private static final long MAX_UNSENT_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 3, BufferShares.UNSENT);
 
+  private static final int THREADS = 16;
+  private static final Duration QUICK = Duration.ofMillis(20);
+
+  /** Well within the shortest timeout that a caller can have. */
+  private static final Duration LONGEST_BATCH = Duration.ofMillis(500);
+
+  private final Environment environment;
   private final String name;
   private final CopyFolder folder;
   private final DamageSearches searches;
@@ -48,7 +61,8 @@ final class ReadCalls implements AutoCloseable {
       CopyFolder folder,
       DamageSearches searches,
       Scrubber scrubber) {
-    this.threads = new DiskThreads(environment, "read", 16);
+    this.threads = new DiskThreads(environment, "read", THREADS);
+    this.environment = environment;
     this.name = name;
     this.folder = folder;
     this.searches = searches;
@@ -67,11 +81,19 @@ final class ReadCalls implements AutoCloseable {
 
   CompletableFuture<ReadManyReply> readMany(ReadManyRequest request) {
     var reply = new TrackedReply<ReadManyReply>();
-    threads
-        .answer(() -> serve(() -> readEach(request), reply.sent()))
-        .handle(
-            (read, failure) ->
-                failure == null ? reply.complete(read) : reply.completeExceptionally(failure));
+    var lastStart = Deadline.after(environment, LONGEST_BATCH);
+    Callbacks.whenDone(
+        threads
+            .answer(() -> readWhileQuick(request, reply.sent()))
+            .thenCompose(first -> readRest(request, first, lastStart))
+            .thenApply(all -> ReadManyReply.newBuilder().addAllResults(all).build()),
+        (read, failure) -> {
+          if (read != null) {
+            reply.complete(counted(read, reply.sent()));
+          } else {
+            reply.completeExceptionally(failure);
+          }
+        });
     return reply;
   }
 
@@ -105,31 +127,64 @@ final class ReadCalls implements AutoCloseable {
 
   private <R extends MessageLite> R serve(DiskThreads.Work<R> work, CompletableFuture<Boolean> over)
       throws IOException {
+    requireRoom(over);
+    return counted(work.run(), over);
+  }
+
+  private void requireRoom(CompletableFuture<Boolean> over) {
     if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
       throw FileNodeErrors.unavailable("too many replies are waiting to be sent");
     }
-    R reply = work.run();
+  }
+
+  private <R extends MessageLite> R counted(R reply, CompletableFuture<Boolean> over) {
     long size = reply.getSerializedSize();
     unsentBytes.addAndGet(size);
     over.thenRun(() -> unsentBytes.addAndGet(-size));
     return reply;
   }
 
-  private ReadManyReply readEach(ReadManyRequest request) throws IOException {
-    var reply = ReadManyReply.newBuilder();
-    long room = MAX_REPLY_BYTES;
+  /** At least one, so that every call gets somewhere. From the page cache they are all done here. */
+  private List<Result> readWhileQuick(ReadManyRequest request, CompletableFuture<Boolean> over)
+      throws IOException {
+    requireRoom(over);
+    long bytes = 0;
+    for (ReadRequest read : request.getReadsList()) {
+      bytes += Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
+    }
+    if (bytes > MAX_REPLY_BYTES) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("the reads of one call may take at most 4 MiB")
+          .asRuntimeException();
+    }
+    var results = new ArrayList<Result>();
+    long start = environment.nanos();
     try (var copies = new OpenCopies()) {
       for (ReadRequest read : request.getReadsList()) {
-        room -= Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
-        if (room < 0) {
-          throw Status.INVALID_ARGUMENT
-              .withDescription("the reads of one call may take at most 4 MiB")
-              .asRuntimeException();
+        results.add(resultOf(read, copies).build());
+        if (environment.nanos() - start > QUICK.toNanos()) {
+          break;
         }
-        reply.addResults(resultOf(read, copies));
       }
     }
-    return reply.build();
+    return results;
+  }
+
+  private CompletableFuture<List<Result>> readRest(
+      ReadManyRequest request, List<Result> first, Deadline lastStart) {
+    int count = request.getReadsCount();
+    return first.size() == count
+        ? CompletableFuture.completedFuture(first)
+        : new ReadBatch(threads, i -> resultOf(request.getReads(i)), first, count, lastStart)
+            .run(Math.min(count - first.size(), THREADS));
+  }
+
+  private Result resultOf(ReadRequest request) {
+    try (var copies = new OpenCopies()) {
+      return resultOf(request, copies).build();
+    } catch (IOException e) {
+      return failed(FileNodeErrors.diskFailed(e).getStatus()).build();
+    }
   }
 
   private ReadManyReply.Result.Builder resultOf(ReadRequest request, OpenCopies copies) {

@@ -24,6 +24,9 @@ import java.io.InputStream;
  * read-only buffer, which the JDK copies a third time in order to compute a checksum.
  */
 public final class WireBytes {
+  /** The result of a read for which its call had no time left. It may be sent again at once. */
+  public static final Status.Code READ_NOT_BEGUN = Status.Code.CANCELLED;
+
   public static final MethodDescriptor<ReadRequest, ReadReply> READ =
       CopiesGrpc.getReadMethod().toBuilder()
           .setResponseMarshaller(

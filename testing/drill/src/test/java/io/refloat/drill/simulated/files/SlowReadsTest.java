@@ -1,0 +1,36 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.refloat.storage.FileReader;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A burst of small reads, such as an heir makes, from disks that take 100 ms for each. */
+class SlowReadsTest {
+  @TempDir Path scratch;
+
+  @Test
+  void aBurstOfReadsUsesAllThreadsAndNoneIsThrownAway() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(20, 1_000);
+          List<FileReader> files = it.files.stream().map(it.client::openFile).toList();
+          it.service.fileNodes.forEach(node -> node.disk().set(SimulatedDisk.Condition.SLOW));
+
+          long start = it.driver.nanos();
+          List<Supplier<ByteBuffer>> reads =
+              IntStream.range(0, 1_200).mapToObj(i -> files.get(i % 20).beginRead(0, 1_000)).toList();
+          reads.forEach(read -> assertThat(read.get().remaining()).isEqualTo(1_000));
+          assertThat(it.driver.since(start)).isLessThan(Duration.ofSeconds(15));
+        });
+  }
+}
