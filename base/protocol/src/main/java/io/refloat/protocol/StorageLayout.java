@@ -49,6 +49,11 @@ public final class StorageLayout {
     return FLUSH_NOTES + incarnation + "/";
   }
 
+  /** Edits that an heir has put aside. No record names it, so it is garbage once the heir is dead. */
+  public static String spillFile(long incarnation, long number) {
+    return aheadFolder(incarnation) + "spill-" + Long.toHexString(number);
+  }
+
   public static String aheadFolder(long incarnation) {
     return AHEAD_FILES + incarnation + "/";
   }

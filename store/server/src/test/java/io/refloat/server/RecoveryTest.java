@@ -1,5 +1,7 @@
 package io.refloat.server;
 
+import io.refloat.storage.memory.Faults;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterVersion;
@@ -348,6 +350,52 @@ class RecoveryTest {
           assertThat(heir.inspect().getLogBytesSplit()).isBetween(2 * logBytes, 15 * logBytes);
           shards.forEach(shard -> assertThat(heir.rowsOf(shard)).isEqualTo(rows(600)));
         });
+  }
+
+  @Test
+  void aTailOfManyTimesTheHeirsMemoryIsReadOnlyAFewTimes() {
+    assertThat(timesThatALongTailIsRead(Faults.NONE)).isLessThan(4);
+  }
+
+  @Test
+  void editsThatCannotBePutAsideOrReadBackComeFromTheLog() {
+    for (Call call : List.of(Call.COMMIT_FILE, Call.READ_FILE)) {
+      Faults refusals = Faults.on(call, StorageLayout.AHEAD_FILES, new Faults.Fate.Refuse());
+      assertThat(timesThatALongTailIsRead(refusals)).isGreaterThan(4);
+    }
+  }
+
+  private static long timesThatALongTailIsRead(Faults atTheHeir) {
+    var times = new AtomicLong();
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
+          List<ShardRecord> shards = Stream.generate(() -> bed.newShardOn(server)).limit(60).toList();
+          for (String row : rows(150)) {
+            server
+                .writeAll(shards.stream().map(it -> bed.changes.put(it, row, (it.id + row).repeat(150))).toList())
+                .join();
+          }
+          long logBytes = server.inspect().getUnflushedBytes();
+          server.node().kill();
+
+          bed.orphan(server.incarnation());
+          heir.storage().inject(atTheHeir);
+          var request = heir.request();
+          shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
+          bed.await("all are open", () -> heir.command(request).stream().allMatch(State.DONE::equals));
+
+          times.set(heir.inspect().getLogBytesSplit() / logBytes);
+          for (ShardRecord shard : shards) {
+            for (String row : rows(150)) {
+              assertThat(heir.valueOf(shard, row)).isEqualTo((shard.id + row).repeat(150));
+            }
+          }
+          assertThat(bed.stored(StorageLayout.AHEAD_FILES)).noneMatch(it -> it.name().contains("spill"));
+        });
+    return times.get();
   }
 
   private static State open(TestServer heir, ShardRecord shard, DeadLog log) {

@@ -1,5 +1,6 @@
 package io.refloat.server.recovery;
 
+import java.util.List;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
@@ -40,8 +41,10 @@ final class WalSpanSource {
   private final RecoveryContext heir;
   private final Environment environment;
   private final SlowSplitterDetector watch;
+  private final SpilledEdits spilled;
 
-  WalSpanSource(FencedWal dead, RecoveryContext heir) {
+  WalSpanSource(FencedWal dead, RecoveryContext heir, SpilledEdits spilled) {
+    this.spilled = spilled;
     this.dead = dead;
     this.heir = heir;
     this.environment = heir.lifetime().environment();
@@ -85,6 +88,15 @@ final class WalSpanSource {
         own.get().groups().stream().map(EditGroup::joined).toList(), own.get().stoppedAt());
   }
 
+  /** The whole groups of a piece that has been fetched before, and has edits of all these epochs. */
+  List<EditGroup> fetchAgain(WalPiece piece, SortedMap<Long, Long> flushedThrough)
+      throws InterruptedException {
+    Optional<List<EditGroup>> aside = spilled.read(piece, flushedThrough.keySet());
+    return aside.isPresent()
+        ? aside.get()
+        : fetch(piece, flushedThrough, Long.MAX_VALUE, false).groups();
+  }
+
   /** Begins to fetch one epoch's edits in a stretch that has some, however many they are. */
   CompletableFuture<ByteBuffer> fetchWhole(WalPiece piece, long epoch, long flushedThrough) {
     var content = new CompletableFuture<ByteBuffer>();
@@ -95,8 +107,7 @@ final class WalSpanSource {
             () -> {
               try {
                 content.complete(
-                    fetch(piece, only, Long.MAX_VALUE, false)
-                        .groups()
+                    fetchAgain(piece, only)
                         .getFirst()
                         .content()
                         .getFirst());

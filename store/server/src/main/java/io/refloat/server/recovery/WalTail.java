@@ -76,6 +76,10 @@ final class WalTail {
     return missingBytes;
   }
 
+  synchronized long missingBytesOf(WalPiece piece) {
+    return leftOutBytes.getOrDefault(piece, 0L);
+  }
+
   synchronized boolean lacks(WalPiece piece) {
     return leftOutBytes.containsKey(piece);
   }

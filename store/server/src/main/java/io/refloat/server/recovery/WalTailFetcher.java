@@ -1,5 +1,7 @@
 package io.refloat.server.recovery;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.lifecycle.Lifetime;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the edits do not all fit in memory, more passes follow, each for as many whole shards as
  * do. Were each shard to fetch its own, the log would be read once for every one of them. Only a
- * shard that is too heavy for a pass does that, as its replay goes along.
+ * shard that is too heavy for a pass does that, as its replay goes along. If that would still read the tail many times, it is first {@linkplain SpilledEdits spilled} in order of shard.
  */
 final class WalTailFetcher {
   private static final int LEAST_AT_ONCE = 3;
@@ -52,10 +54,15 @@ final class WalTailFetcher {
   /** A replay may read ahead by this part of the allowance, which it reserves for itself. */
   private static final int READ_AHEAD_SHARES = 6;
 
+  /** To spill costs about as much as to read the tail this often. */
+  private static final int MOST_PASSES = 3;
+
   private final FencedWal log;
   private final RecoveryContext heir;
   private final BooleanSupplier cancelled;
   private final WalSpanSource source;
+  private final SpilledEdits spilled;
+  private final AtomicInteger bequestsLeft;
   private final Optional<CheckpointReader> manifest;
   private final SortedMap<Long, Long> flushedThrough = new TreeMap<>();
   private final SortedMap<Long, WalTail> tails = new TreeMap<>();
@@ -68,7 +75,9 @@ final class WalTailFetcher {
     this.log = bequests.getFirst().log();
     this.heir = heir;
     this.cancelled = cancelled;
-    source = new WalSpanSource(log, heir);
+    spilled = new SpilledEdits(heir);
+    source = new WalSpanSource(log, heir, spilled);
+    bequestsLeft = new AtomicInteger(bequests.size());
     manifest = log.manifest().map(at -> readerOf(at, log, heir));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
@@ -139,12 +148,20 @@ final class WalTailFetcher {
   /** One bequest of this epoch has been replayed, or never will be. */
   void letGo(Epoch epoch) {
     WalTail tail = tailOf(epoch.value());
-    tail.ready.whenComplete((_, _) -> tail.letGo());
+    tail.ready.whenComplete((_, _) -> {
+ tail.letGo();
+ if (bequestsLeft.decrementAndGet() == 0) { spilled.discard(); }
+});
   }
 
   private void gather() throws InterruptedException {
     try {
       gatherWhatFits();
+      tails.values().stream().filter(it -> it.missingBytes() == 0).forEach(it -> it.ready.complete(null));
+      if (passesLeft() > MOST_PASSES) {
+        spill();
+      }
+
       var incomplete = new ArrayDeque<WalTail>();
       for (WalTail tail : tails.values()) {
         long missing = tail.missingBytes();
@@ -202,6 +219,40 @@ final class WalTailFetcher {
     }
   }
 
+  /** If memory stays full. A heavy shard makes one pass of its own. */
+  private long passesLeft() {
+    long pass = Math.max(heir.memory().passBytes(), 1);
+    return tails.values().stream().mapToLong(it -> Math.min(it.missingBytes(), pass)).sum() / pass;
+  }
+
+  /** It must not be what fills the disks, and ends at storage's first refusal. */
+  private void spill() throws InterruptedException {
+    long missing = tails.values().stream().mapToLong(WalTail::missingBytes).sum();
+    var works = new AtomicBoolean(spilled.hasRoomFor(missing));
+    List<WalPiece> inOrder = List.copyOf(pieces);
+    inLanes(
+        inOrder.size(),
+        index -> {
+          WalPiece piece = inOrder.get(index);
+          Iterator<WalTail> lacking = tails.values().stream().filter(it -> it.lacks(piece)).iterator();
+          if (works.get() && lacking.hasNext() && !spilled.write(piece, () -> fetchNextFew(piece, lacking))) {
+            works.set(false);
+          }
+        });
+  }
+
+  /** All lanes together take a quarter of what a pass may. */
+  private List<EditGroup> fetchNextFew(WalPiece piece, Iterator<WalTail> lacking)
+      throws InterruptedException {
+    var wanted = new TreeMap<Long, Long>();
+    for (long room = heir.memory().passBytes() / 4 / lanes; room >= 0 && lacking.hasNext(); ) {
+      WalTail tail = lacking.next();
+      wanted.put(tail.epoch, tail.flushedThrough);
+      room -= tail.missingBytesOf(piece);
+    }
+    return wanted.isEmpty() ? List.of() : source.fetchAgain(piece, wanted);
+  }
+
   /** The first few, with memory for all that they lack. The last give up theirs for that. */
   private List<WalTail> takeNextPass(Deque<WalTail> incomplete) {
     long room = heir.memory().hold(incomplete.stream().mapToLong(WalTail::missingBytes).sum());
@@ -238,9 +289,7 @@ final class WalTailFetcher {
               .filter(tail -> tail.lacks(piece))
               .forEach(tail -> wanted.put(tail.epoch, tail.flushedThrough));
           if (!wanted.isEmpty()) {
-            source
-                .fetch(piece, wanted, Long.MAX_VALUE, false)
-                .groups()
+source.fetchAgain(piece, wanted)
                 .forEach(group -> tailOf(group.epoch()).fill(piece, group));
           }
         });
