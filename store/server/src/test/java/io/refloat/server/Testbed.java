@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.storage.SharedStorage;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.DeadLog;
@@ -89,6 +90,11 @@ final class Testbed {
 
   /** Starts a server and waits until it has joined. */
   TestServer server(String name, UnaryOperator<ServerSettings> tuning) throws Exception {
+    return server(name, tuning, UnaryOperator.identity());
+  }
+
+  /** The same, with {@code wrap} around its storage. */
+  TestServer server(String name, UnaryOperator<ServerSettings> tuning, UnaryOperator<SharedStorage> wrap) throws Exception {
     long before = coordinator.incarnationOf(name);
     SimulatedNode node = simulation.node(name);
     MemoryStorage client = storage.connect(node);
@@ -100,7 +106,7 @@ final class Testbed {
                 .withHeap(1 << 30)
                 .withLease(LEASE));
     StorageServer server =
-        node.call(() -> StorageServer.start(settings, node, node.network(), client));
+        node.call(() -> StorageServer.start(settings, node, node.network(), wrap.apply(client)));
     await(name + " has joined", () -> coordinator.incarnationOf(name) > before);
     return new TestServer(this, node, client, server);
   }

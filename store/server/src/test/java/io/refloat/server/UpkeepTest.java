@@ -1,5 +1,11 @@
 package io.refloat.server;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.refloat.protocol.control.CommandResult;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import com.google.common.reflect.Reflection;
+import io.refloat.storage.SharedStorage;
 import static io.refloat.protocol.control.CommandResult.State.WORKING;
 import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.server.Testbed.NEVER;
@@ -52,6 +58,37 @@ class UpkeepTest {
 
           server.obey(closing.close());
           assertThat(slow.isHolding()).isTrue();
+        });
+  }
+
+  /** Computing takes no virtual time, so a look is charged for asking about space for each shard. */
+  @Test
+  void flushesThatAreDueDoNotWaitForALookEach() {
+    Testbed.run(
+        1,
+        bed -> {
+          var looksAreSlow = new AtomicBoolean();
+var questions = new AtomicInteger();
+          UnaryOperator<SharedStorage> slowLooks =
+              storage ->
+                  Reflection.newProxy(
+                      SharedStorage.class,
+                      (_, method, arguments) -> {
+                        if (looksAreSlow.get() && Thread.currentThread().getName().contains("upkeep") && questions.incrementAndGet() % 500 == 0) {
+ bed.sleep(ofMillis(500));
+                        }
+                        return method.invoke(storage, arguments);
+                      });
+          TestServer server = bed.server("a", UnaryOperator.identity(), slowLooks);
+          var flushes = server.request();
+          for (int i = 0; i < 500; i++) {
+            ShardRecord shard = bed.newShardOn(server);
+            server.put(shard, "r", "v");
+            flushes.addCommands(shard.flush(1));
+          }
+
+          looksAreSlow.set(true);
+          assertThat(server.command(flushes)).containsOnly(CommandResult.State.DONE);
         });
   }
 

@@ -28,6 +28,7 @@ public final class FlushTracker {
   private final List<Wait> waits = new ArrayList<>();
   private final Deque<Report> reports = new ArrayDeque<>();
   private long gatheredNanos;
+  private long flushes;
   private long replayBytes;
   private long replayEdits;
   private long inheritedRunBytes;
@@ -141,6 +142,11 @@ public final class FlushTracker {
     return hasClearedFiles && hasUnwrittenBequestsFromBefore(nanos);
   }
 
+  /** How many flushes have written something. */
+  public synchronized long flushes() {
+    return flushes;
+  }
+
   /** Whether a command is waiting for a flush that has not been made. */
   public synchronized boolean isFlushAwaited() {
     return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
@@ -176,6 +182,7 @@ public final class FlushTracker {
 
   synchronized void written(Report report) {
     reports.add(report);
+    flushes += written.covers(report.watermark()) ? 0 : 1;
     written = written.raisedTo(report.watermark());
   }
 

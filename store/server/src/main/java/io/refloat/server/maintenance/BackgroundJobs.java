@@ -3,7 +3,6 @@ package io.refloat.server.maintenance;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import io.refloat.environment.Signal;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.model.CorruptDataException;
@@ -33,7 +32,7 @@ final class BackgroundJobs {
   private final Backoff backoff;
   private final Lifetime lifetime;
   private final Environment environment;
-  private final Signal oneEnded;
+  private final Runnable oneEnded;
   private final LongAdder succeeded;
   private final Metrics.Timer times;
   private final Metrics.Counter failedRuns;
@@ -43,7 +42,7 @@ final class BackgroundJobs {
   private final Map<Epoch, Failures> failures = new HashMap<>();
 
   BackgroundJobs(
-      String kind, Backoff backoff, Lifetime lifetime, Signal oneEnded, LongAdder succeeded) {
+      String kind, Backoff backoff, Lifetime lifetime, Runnable oneEnded, LongAdder succeeded) {
     this.kind = kind;
     this.backoff = backoff;
     this.lifetime = lifetime;
@@ -77,11 +76,13 @@ final class BackgroundJobs {
   }
 
   private synchronized boolean tryTakeTurn(Epoch epoch, int most) {
+    return running.size() < most && !isResting(epoch) && running.add(epoch);
+  }
+
+  synchronized boolean isResting(Epoch epoch) {
     Failures failed = failures.get(epoch);
-    boolean resting =
-        failed != null
+    return failed != null
             && environment.since(failed.lastNanos()).compareTo(backoff.after(failed.count())) < 0;
-    return running.size() < most && !resting && running.add(epoch);
   }
 
   private void run(HostedShard shard, Lifetime.Work work) throws InterruptedException {
@@ -102,7 +103,7 @@ final class BackgroundJobs {
       }
     }
     ended(shard.epoch(), done);
-    oneEnded.raise();
+    oneEnded.run();
   }
 
   private synchronized void ended(Epoch epoch, boolean done) {

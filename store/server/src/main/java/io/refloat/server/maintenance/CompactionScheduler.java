@@ -52,7 +52,7 @@ final class CompactionScheduler {
     environment = host.lifetime().environment();
     running =
         new BackgroundJobs(
-            "compaction", AFTER_FAILURE, host.lifetime(), host.flushWanted(), succeeded);
+            "compaction", AFTER_FAILURE, host.lifetime(), host.flushWanted()::raise, succeeded);
     clock = host.clock();
     paidUntilNanos = environment.nanos();
   }

@@ -1,5 +1,6 @@
 package io.refloat.server.maintenance;
 
+import io.refloat.server.maintenance.FlushQueue.Due;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
@@ -80,6 +81,7 @@ public final class MaintenanceScheduler {
   private final SharedStorage storage;
   private final RequestScheduler scheduler;
   private final BackgroundJobs flushes;
+  private final FlushQueue queue;
   private final CompactionScheduler compactions;
   private final DedupBudget retryBudget;
   private volatile long neededLogOffset;
@@ -114,7 +116,8 @@ public final class MaintenanceScheduler {
     retryBudget = new DedupBudget(retryMemoryBytes, lifetime);
     flushes =
         new BackgroundJobs(
-            "flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
+            "flush", AFTER_FAILED_FLUSH, lifetime, this::flushEnded, counters.flushes());
+    queue = new FlushQueue(flushes);
     compactions = new CompactionScheduler(host, counters.compactions());
     lifetime.startDedicated("upkeep", this::lookUntilOver);
     lifetime.startDedicated(
@@ -149,6 +152,11 @@ public final class MaintenanceScheduler {
 
   public int flushesRunning() {
     return flushes.running();
+  }
+
+  private void flushEnded() {
+    queue.startNext();
+    host.flushWanted().raise();
   }
 
   private void lookUntilOver() throws InterruptedException {
@@ -188,9 +196,11 @@ public final class MaintenanceScheduler {
     neededLogOffset = shards.oldestNeededIn(host.log()).offset();
     List<ShardSample> sights = look();
     findHeavyTables(sights);
-    flushAwaited(sights);
-    flushLargest(sights);
-    flushOverdue(sights, busy);
+    var due = new ArrayList<Due>();
+    addAwaited(sights, due);
+    addLargest(sights, due);
+    addOverdue(sights, busy, due);
+    queue.replace(due);
     flushABequest(sights, busy);
     hasWorkLeft = !isExhausted() && compactions.startDue(sights, busy, recovering);
     for (ShardSample sight : sights) {
@@ -225,9 +235,10 @@ public final class MaintenanceScheduler {
     for (HostedShard hosted : shards.all()) {
       Shard shard = hosted.serving();
       if (shard != null) {
+        long flushed = hosted.ledger().flushes();
         UnflushedWalBytes.Tail unwritten = hosted.ledger().unwritten();
         long pins = unwritten == null ? Long.MAX_VALUE : unwritten.from().offset();
-        sights.add(new ShardSample(hosted, shard, shard.usage(), pins));
+        sights.add(new ShardSample(hosted, shard, shard.usage(), pins, flushed));
       }
     }
     return sights;
@@ -254,20 +265,20 @@ public final class MaintenanceScheduler {
   }
 
   /** A closing shard takes no writes meanwhile, so it goes first and has turns of its own. */
-  private void flushAwaited(List<ShardSample> sights) {
+  private void addAwaited(List<ShardSample> sights, List<Due> due) {
     Map<Boolean, List<ShardSample>> byClosing =
         sights.stream()
             .filter(sight -> sight.hosted().ledger().isFlushAwaited())
             .collect(partitioningBy(sight -> sight.hosted().isLeaving()));
-    requireNonNull(byClosing.get(true)).forEach(sight -> flush(sight, FLUSHES_WITH_CLOSING));
-    requireNonNull(byClosing.get(false)).forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
+    requireNonNull(byClosing.get(true)).forEach(sight -> add(sight, FLUSHES_WITH_CLOSING, due));
+    requireNonNull(byClosing.get(false)).forEach(sight -> add(sight, FLUSHES_WITH_AWAITED, due));
   }
 
   /**
    * Frees the most memory with the fewest files. What a recovery has set aside does not count: it
    * is mostly given back unused, and flushing would take processors from that very recovery.
    */
-  private void flushLargest(List<ShardSample> sights) {
+  private void addLargest(List<ShardSample> sights, List<Due> due) {
     long excess = memory.tableBytes() - thresholds.memoryBytes();
     if (excess <= 0) {
       return;
@@ -276,14 +287,14 @@ public final class MaintenanceScheduler {
     for (ShardSample sight : sights) {
       if (excess > 0
           && sight.hosted().ledger().unwrittenBytes() > 0
-          && (flushes.isRunning(sight.hosted()) || flush(sight, FLUSHES))) {
+          && (flushes.isRunning(sight.hosted()) || add(sight, FLUSHES, due))) {
         excess -= sight.memoryBytes();
       }
     }
   }
 
   /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
-  private void flushOverdue(List<ShardSample> sights, boolean busy) {
+  private void addOverdue(List<ShardSample> sights, boolean busy, List<Due> due) {
     StorageSpace space = space();
     long end = host.log().end().offset();
     long now = host.lifetime().environment().nanos();
@@ -299,7 +310,7 @@ public final class MaintenanceScheduler {
                         .hasClearedFilesFromBefore(now - BEQUESTS_WAIT.toNanos())
                     || isOld(sight, now, space, busy))
         .sorted(comparingLong(ShardSample::pinsLogOffset))
-        .forEach(sight -> flush(sight, FLUSHES));
+        .forEach(sight -> add(sight, FLUSHES, due));
   }
 
   /**
@@ -332,7 +343,7 @@ public final class MaintenanceScheduler {
     }
     long due = now - patience(BEQUESTS_WAIT.toNanos(), busy);
     for (ShardSample sight : sights) {
-      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(due) && flush(sight, FLUSHES)) {
+      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(due) && canFlush(sight) && queue.tryStart(new Due(sight, FLUSHES))) {
         long rest =
             (long) (sight.hosted().ledger().unrecordedBytes() / BEQUEST_BYTES_PER_SECOND * 1e9);
         nextBequestNanos = now + Math.max(rest, LEAST_BETWEEN_BEQUESTS.toNanos());
@@ -341,11 +352,14 @@ public final class MaintenanceScheduler {
     }
   }
 
-  private boolean flush(ShardSample sight, int most) {
-    if (isExhausted() && sight.hosted().ledger().unwrittenBytes() > StorageSpace.SMALL_FILE_BYTES) {
-      return false;
-    }
-    return flushes.tryStart(sight.hosted(), most, () -> sight.hosted().flush(sight.shard()));
+  private boolean add(ShardSample sight, int most, List<Due> due) {
+    return canFlush(sight) && due.add(new Due(sight, most));
+  }
+
+  private boolean canFlush(ShardSample sight) {
+    return !flushes.isResting(sight.hosted().epoch())
+        && (!isExhausted()
+            || sight.hosted().ledger().unwrittenBytes() <= StorageSpace.SMALL_FILE_BYTES);
   }
 
   private boolean isExhausted() {
