@@ -30,16 +30,12 @@ class NewOwnerTest {
           .build();
 
   @Test
-  void oneRequestScoutsAShardThatHasRefusedItsBacklogAndAllFollowTheNewsThatItIsOpen() {
+  void oneRequestScoutsAShardThatIsOpeningAndAllFollowTheNewsThatItIsOpen() {
     run(
         scene -> {
           List<CompletableFuture<WriteResult>> backlog = scene.saveUp(100);
           scene.pass(ofSeconds(3));
-          assertThat(scene.heir.changes().stream().limit(100).map(Change::getNumber))
-              .hasSize(100)
-              .doesNotHaveDuplicates();
-          assertThat(scene.heir.changes().stream().skip(100).map(Change::getNumber))
-              .containsOnly(2L);
+          assertThat(scene.heir.changes()).map(Change::getNumber).containsOnly(2L);
 
           scene.finishOpening();
           scene.cluster.opened();
@@ -85,6 +81,26 @@ class NewOwnerTest {
           scene.heir.answers.complete(true);
           scene.pass(ofMillis(200));
           assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
+  void aServerThatIsSlowToAnswerGetsFewerAndLargerCalls() {
+    run(
+        scene -> {
+          scene.finishOpening();
+          scene.cluster.opened();
+          scene.heir.answers = new CompletableFuture<>();
+          var writes = new ArrayList<CompletableFuture<WriteResult>>();
+          for (int i = 0; i < 400; i++) {
+            writes.addAll(scene.saveUp(1));
+            scene.pass(ofMillis(10));
+          }
+          assertThat(scene.heir.requests.size()).isLessThan(15);
+
+          scene.heir.answers.complete(true);
+          scene.pass(ofMillis(50));
+          assertThat(writes).allMatch(write -> write.resultNow().applied());
         });
   }
 

@@ -23,8 +23,8 @@ final class Dispatcher {
   interface Listener {
     boolean isClosed();
 
-    /** The server is at work on it. */
-    void taken(Attempt attempt);
+    /** The server is at work on it, and {@code forLong} if that has taken seconds already. */
+    void taken(Attempt attempt, boolean forLong);
 
     void answered(Attempt attempt, RequestKind.Answer answer);
 
@@ -70,11 +70,19 @@ final class Dispatcher {
   /** Called in a turn. */
   void send(ServerBatcher.Call call, RequestKind.Batch batch) {
     call.attempts().forEach(attempt -> attempt.request.inFlight++);
+    SentCall sent = begin(call);
     turns.afterwards(
         () -> {
           groupByShard(call);
-          listen(new SentCall(call), () -> call.kind().send(network, batch, clocks));
+          listen(sent, () -> call.kind().send(network, batch, clocks));
         });
+  }
+
+  private SentCall begin(ServerBatcher.Call call) {
+    var sent = new SentCall(call);
+    sent.sentNanos = environment.nanos();
+    call.link().pacer.sent(sent.sentNanos);
+    return sent;
   }
 
   /** A server's threads then take turns at each shard for many changes, and not for each. */
@@ -101,7 +109,8 @@ final class Dispatcher {
   /** Called in a turn. */
   void adopt(ServerBatcher.Call call, CompletableFuture<RequestKind.Reply> reply) {
     call.attempts().forEach(attempt -> attempt.request.inFlight++);
-    turns.afterwards(() -> listen(new SentCall(call), () -> reply));
+    SentCall sent = begin(call);
+    turns.afterwards(() -> listen(sent, () -> reply));
   }
 
   /**
@@ -139,13 +148,16 @@ final class Dispatcher {
             call.link().nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), heardNanos);
           }
           boolean first = !sent.isHeardOf();
+          if (first) {
+            call.link().pacer.heard(sent.sentNanos, heardNanos);
+          }
           if (reply == null || !sent.take(reply, listener::answered)) {
             lost(sent, failure);
           } else if (listener.isClosed()) {
             lost(sent, null);
           } else if (reply.progress().getTicket() != 0) {
-            if (first) {
-              sent.unanswered().forEach(listener::taken);
+            if (first || reply.answers().isEmpty()) {
+              sent.unanswered().forEach(attempt -> listener.taken(attempt, !first));
             }
             long ticket = reply.progress().getTicket();
             turns.afterwards(

@@ -230,6 +230,9 @@ public final class Router implements AutoCloseable {
       }
       return;
     }
+    if (route.isOpening()) {
+      route.foundAway("its shard is opening");
+    }
     if (route.server == null || !route.admits(request)) {
       request.attempt = null;
       request.lastTrouble = route.trouble();
@@ -488,8 +491,12 @@ public final class Router implements AutoCloseable {
     }
 
     @Override
-    public void taken(Attempt attempt) {
-      Router.this.taken(attempt);
+    public void taken(Attempt attempt, boolean forLong) {
+      // For a moment an heir says the same of a scout that it holds, and may yet refuse.
+      ShardRoute route = attempt.request.route;
+      if (forLong || route == null || !route.isOpening()) {
+        Router.this.taken(attempt);
+      }
     }
 
     @Override

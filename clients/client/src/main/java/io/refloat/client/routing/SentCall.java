@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /** A call that is on its way, and which of its attempts the parts of its reply have answered. */
 final class SentCall {
   final ServerBatcher.Call call;
+  long sentNanos;
 
   private final BitSet answered = new BitSet();
   private boolean heardOf;

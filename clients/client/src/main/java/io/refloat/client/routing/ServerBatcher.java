@@ -26,6 +26,7 @@ final class ServerBatcher {
   private static final int LANES_KEPT = 16;
 
   final Address server;
+  final CallPacer pacer = new CallPacer();
 
   private final Map<SendQueue.Key, SendQueue> lanes = new LinkedHashMap<>();
   private long lastDepartureNanos;
@@ -162,8 +163,10 @@ final class ServerBatcher {
 
   private boolean isDue(long nowNanos, LingerPolicy pace) {
     boolean rested = !hasSent || pace.hasPassedSince(lastDepartureNanos, nowNanos);
+    boolean spaced = !hasSent || nowNanos - lastDepartureNanos >= pacer.gapNanos(nowNanos);
     for (SendQueue lane : lanes.values()) {
       if (maySend(lane, nowNanos)
+          && (spaced || lane.isWorthwhile())
           && (rested || isOnTheBeat(lane) || lane.cannotWait(nowNanos, pace))) {
         return true;
       }

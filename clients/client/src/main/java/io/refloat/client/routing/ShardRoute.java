@@ -31,6 +31,7 @@ final class ShardRoute {
   private volatile @Nullable String away;
 
   private @Nullable Request scout;
+  private boolean hasServed;
 
   ShardRoute(long tableId, ShardLocation location, @Nullable Address server) {
     this.tableId = tableId;
@@ -93,8 +94,7 @@ final class ShardRoute {
   }
 
   /**
-   * Whether a request may be sent. An heir holds requests for a brief opening. But a shard that has
-   * refused one, or whose server is away, would refuse its whole backlog again and again, at the
+   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse its whole backlog again and again, at the
    * cost of the processors that must bring it back. So only one request goes, as a scout. The rest
    * do not simply wait for news from the map, since the coordinator may be slow or away.
    */
@@ -103,6 +103,11 @@ final class ShardRoute {
       scout = request;
     }
     return away == null || request.equals(scout);
+  }
+
+  /** Whether the map calls it opening, and it has answered no request since. */
+  boolean isOpening() {
+    return state == ShardLocation.State.OPENING && !hasServed;
   }
 
   /** Why requests are not being sent. */
@@ -117,6 +122,7 @@ final class ShardRoute {
 
   /** The shard has taken a request. If that was the scout, returns those that it held back. */
   List<Request> foundServing(Request request) {
+    hasServed = true;
     if (!request.equals(scout)) {
       return List.of();
     }
