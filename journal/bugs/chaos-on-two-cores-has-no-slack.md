@@ -77,6 +77,18 @@ In [the check of version 8](../runs/promise-check-version-8.md), a coordinator o
 That limit now stretches with the others, up to threefold, and `SlowCoordinatorTest` failed without that. A standby also counted the time before a generation began against it, when it judged whether servers could find it. That fix has no test.
 Standbys still take over when starved file nodes hold the procedure log up for seconds. **The same seed still broke the 60 s afterwards,** with 102 and 95 s where it had taken 107 and 101, and one coordinator still resigned.
 
+## Backlogs leave the opens alone
+
+An independent trace at `67bf8071` found that opening the shards is about 1 s of the work. Clients' backlogs, needless resignations and the calls that slowness sets off take much of the rest.
+
+- **An opening shard gets only a scout again.** `cae8c171` had sent it the whole backlog, and eased `NewOwnerTest` to match; that case is back as it was. "Still at work" no longer counts as serving while an heir may just be holding the scout. The cost is one round trip after a quick recovery, unless the map's news comes first.
+- **A server that is slow to answer gets fewer and larger calls** (`CallPacer`). In `NewOwnerTest.aServerThatIsSlowToAnswerGetsFewerAndLargerCalls` it got 29 without that, where 14 are allowed. While it is slow, a request may wait up to 1 s more in the client.
+- **Late answers count.** The coordinator's call to a server had 1 s, so a server that always took longer could not be reached: the coordinator resigned, or evicted it. Now a call with 10 s stays open beside those that fail.
+  The test, `FailureDetectionTest.serversThatAnswerLateAreNotTakenForUnreachable`, showed another bug: a server 400 ms away was evicted for losing large packets, since padded calls were also held for 400 ms and the small ones after them were not. Padded calls are no longer held.
+- **Small stretches of a log are read side by side,** and not three at a time. A writer on slow storage leaves many. `RecoveryTest.manySmallStretchesAreAllReadAtOnce` fails without that.
+
+To let a new scout inherit the last one's backoff would spare more calls, but failed `NewOwnerTest.aScoutThatTimesOutStrandsNobody`.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

@@ -49,7 +49,9 @@ public final class StorageLayout {
     return FLUSH_NOTES + incarnation + "/";
   }
 
-  /** Edits that an heir has put aside. No record names it, so it is garbage once the heir is dead. */
+  /**
+   * Edits that an heir has put aside. No record names it, so it is garbage once the heir is dead.
+   */
   public static String spillFile(long incarnation, long number) {
     return aheadFolder(incarnation) + "spill-" + Long.toHexString(number);
   }

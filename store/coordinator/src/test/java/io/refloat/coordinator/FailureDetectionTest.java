@@ -97,6 +97,24 @@ class FailureDetectionTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 400", "1, 700", "3, 700"})
+  void serversThatAnswerLateAreNotTakenForUnreachable(int slow, int millisEachWay) {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          for (SimulatedServer server : cluster.servers.subList(0, slow)) {
+            cluster.simulation.links().delay(server.name, Duration.ofMillis(millisEachWay));
+          }
+          cluster.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.recoveries()).isEmpty();
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+        });
+  }
+
   @Test
   void aKilledServerIsFoundAtOnce() {
     SimulatedCluster.run(

@@ -1,7 +1,5 @@
 package io.refloat.server;
 
-import io.refloat.storage.memory.Faults;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterVersion;
@@ -14,9 +12,11 @@ import io.refloat.server.Testbed.Gate;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -122,6 +122,23 @@ class RecoveryTest {
 
           assertThat(heir.inspect().getStretchesFetched()).isEqualTo(2);
           assertThat(heir.write(bed.changes.increment(shard, "n", 0)).getCounters(0)).isEqualTo(30);
+        });
+  }
+
+  @Test
+  void manySmallStretchesAreAllReadAtOnce() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          rows(1_000).forEach(row -> server.put(shard, row, "v"));
+          server.node().kill();
+          bed.orphan(server.incarnation());
+
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
+          heir.storage().inject(reads);
+          heir.command(bed.assign(shard, heir).open());
+          assertThat(reads.held()).isGreaterThan(10);
         });
   }
 
@@ -372,10 +389,14 @@ class RecoveryTest {
         bed -> {
           TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
           TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
-          List<ShardRecord> shards = Stream.generate(() -> bed.newShardOn(server)).limit(60).toList();
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(60).toList();
           for (String row : rows(150)) {
             server
-                .writeAll(shards.stream().map(it -> bed.changes.put(it, row, (it.id + row).repeat(150))).toList())
+                .writeAll(
+                    shards.stream()
+                        .map(it -> bed.changes.put(it, row, (it.id + row).repeat(150)))
+                        .toList())
                 .join();
           }
           long logBytes = server.inspect().getUnflushedBytes();
@@ -385,7 +406,8 @@ class RecoveryTest {
           heir.storage().inject(atTheHeir);
           var request = heir.request();
           shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
-          bed.await("all are open", () -> heir.command(request).stream().allMatch(State.DONE::equals));
+          bed.await(
+              "all are open", () -> heir.command(request).stream().allMatch(State.DONE::equals));
 
           times.set(heir.inspect().getLogBytesSplit() / logBytes);
           for (ShardRecord shard : shards) {
@@ -393,7 +415,8 @@ class RecoveryTest {
               assertThat(heir.valueOf(shard, row)).isEqualTo((shard.id + row).repeat(150));
             }
           }
-          assertThat(bed.stored(StorageLayout.AHEAD_FILES)).noneMatch(it -> it.name().contains("spill"));
+          assertThat(bed.stored(StorageLayout.AHEAD_FILES))
+              .noneMatch(it -> it.name().contains("spill"));
         });
     return times.get();
   }

@@ -1,6 +1,5 @@
 package io.refloat.server;
 
-import io.refloat.storage.SharedStorage;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.DeadLog;
@@ -11,6 +10,7 @@ import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
@@ -94,7 +94,9 @@ final class Testbed {
   }
 
   /** The same, with {@code wrap} around its storage. */
-  TestServer server(String name, UnaryOperator<ServerSettings> tuning, UnaryOperator<SharedStorage> wrap) throws Exception {
+  TestServer server(
+      String name, UnaryOperator<ServerSettings> tuning, UnaryOperator<SharedStorage> wrap)
+      throws Exception {
     long before = coordinator.incarnationOf(name);
     SimulatedNode node = simulation.node(name);
     MemoryStorage client = storage.connect(node);

@@ -1,11 +1,5 @@
 package io.refloat.server;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.refloat.protocol.control.CommandResult;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
-import com.google.common.reflect.Reflection;
-import io.refloat.storage.SharedStorage;
 import static io.refloat.protocol.control.CommandResult.State.WORKING;
 import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.server.Testbed.NEVER;
@@ -15,10 +9,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.server.checkpoint.CheckpointPolicy;
+import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -29,6 +26,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,21 +61,25 @@ class UpkeepTest {
         });
   }
 
-  /** Computing takes no virtual time, so a look is charged for asking about space for each shard. */
+  /**
+   * Computing takes no virtual time, so a look is charged for asking about space for each shard.
+   */
   @Test
   void flushesThatAreDueDoNotWaitForALookEach() {
     Testbed.run(
         1,
         bed -> {
           var looksAreSlow = new AtomicBoolean();
-var questions = new AtomicInteger();
+          var questions = new AtomicInteger();
           UnaryOperator<SharedStorage> slowLooks =
               storage ->
                   Reflection.newProxy(
                       SharedStorage.class,
                       (_, method, arguments) -> {
-                        if (looksAreSlow.get() && Thread.currentThread().getName().contains("upkeep") && questions.incrementAndGet() % 500 == 0) {
- bed.sleep(ofMillis(500));
+                        if (looksAreSlow.get()
+                            && Thread.currentThread().getName().contains("upkeep")
+                            && questions.incrementAndGet() % 500 == 0) {
+                          bed.sleep(ofMillis(500));
                         }
                         return method.invoke(storage, arguments);
                       });

@@ -94,9 +94,10 @@ final class ShardRoute {
   }
 
   /**
-   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse its whole backlog again and again, at the
-   * cost of the processors that must bring it back. So only one request goes, as a scout. The rest
-   * do not simply wait for news from the map, since the coordinator may be slow or away.
+   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse
+   * its whole backlog again and again, at the cost of the processors that must bring it back. So
+   * only one request goes, as a scout. The rest do not simply wait for news from the map, since the
+   * coordinator may be slow or away.
    */
   boolean admits(Request request) {
     if (away != null && scout == null) {

@@ -11,15 +11,16 @@ import io.refloat.protocol.files.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reads from one file node. A small read costs far less than the call that carries it, and
  * shards that have just been opened make thousands at once. So those that come while the node is
- * busy with earlier ones go together in the next call; a lone read waits for nothing. Those that a slow node hands back go first in the next. Thread-safe.
+ * busy with earlier ones go together in the next call; a lone read waits for nothing. Those that a
+ * slow node hands back go first in the next. Thread-safe.
  */
 final class ReadQueue {
 

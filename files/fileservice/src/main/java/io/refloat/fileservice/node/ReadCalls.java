@@ -1,11 +1,5 @@
 package io.refloat.fileservice.node;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
-import io.refloat.protocol.files.ReadManyReply.Result;
-import io.refloat.environment.Deadline;
-import io.refloat.environment.Callbacks;
 import com.google.common.io.Closer;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,18 +7,24 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.refloat.environment.Callbacks;
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.BufferShares;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.files.ReadManyReply;
+import io.refloat.protocol.files.ReadManyReply.Result;
 import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -144,7 +144,9 @@ final class ReadCalls implements AutoCloseable {
     return reply;
   }
 
-  /** At least one, so that every call gets somewhere. From the page cache they are all done here. */
+  /**
+   * At least one, so that every call gets somewhere. From the page cache they are all done here.
+   */
   private List<Result> readWhileQuick(ReadManyRequest request, CompletableFuture<Boolean> over)
       throws IOException {
     requireRoom(over);

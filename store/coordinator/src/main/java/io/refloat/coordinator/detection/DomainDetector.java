@@ -28,6 +28,12 @@ final class DomainDetector {
   /** While all is well, each node is probed once in so many rounds, and each rack in every one. */
   private static final int ROUNDS_FOR_ALL = 8;
 
+  /**
+   * The kernel keeps a probe to a dead machine of its own subnet for seconds, in the buffer that
+   * all probes share. So only this many absent nodes are tried at a time, in turn.
+   */
+  private static final int ABSENT_AT_ONCE = 20;
+
   /** A silence that lasts longer than a server's may is an outage, and no false alarm. */
   private static final int LONGEST_STALL = Timeouts.PROBES_PER_SILENCE;
 
@@ -63,6 +69,7 @@ final class DomainDetector {
   private Map<WatchedNode, ProbedNode> nodes = new HashMap<>();
   private long round;
   private int blindRounds;
+  private int absentTurn;
   private long blameFrom;
 
   /** Among hundreds of machines one has always just stalled, which says nothing about racks. */
@@ -124,6 +131,9 @@ final class DomainDetector {
       }
       rack.members.forEach(ProbedNode::endRound);
       chooseTargets(rack, targets);
+    }
+    if (round % (2 * ROUNDS_FOR_ALL) == 0) {
+      chooseAbsent(targets);
     }
     targets.forEach(ProbedNode::probed);
     suspicions.removeIf(it -> !it.isSuspected() || isOld(it));
@@ -282,14 +292,25 @@ final class DomainDetector {
         due--;
       }
     }
-    boolean triesTheAbsent = round % (2 * ROUNDS_FOR_ALL) == 0;
     for (FailureDomain machine : rack.machines) {
       boolean isInDoubt = rack.silence != null || isInDoubt(machine);
       for (ProbedNode member : machine.members) {
-        if (isPresent(member) ? isInDoubt : triesTheAbsent || !member.isAwaited()) {
+        if (isPresent(member) ? isInDoubt : !member.isAwaited()) {
           targets.add(member);
         }
       }
+    }
+  }
+
+  private void chooseAbsent(List<ProbedNode> targets) {
+    List<ProbedNode> absent =
+        racks.values().stream()
+            .flatMap(rack -> rack.members.stream())
+            .filter(it -> !isPresent(it) && it.isAwaited())
+            .toList();
+    for (int i = 0; i < Math.min(absent.size(), ABSENT_AT_ONCE); i++) {
+      absentTurn = (absentTurn + 1) % absent.size();
+      targets.add(absent.get(absentTurn));
     }
   }
 

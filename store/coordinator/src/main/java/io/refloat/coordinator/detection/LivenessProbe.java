@@ -29,6 +29,9 @@ import java.util.Optional;
  *
  * <p>A link with a wrong MTU passes these small calls, and no large write. So now and then a call
  * is padded. If that one is lost and the next small one is not, the size may be to blame.
+ *
+ * <p>A server that is far or busy may miss every timeout. So while calls fail, one more is kept
+ * open for much longer, and its answer counts as any other.
  */
 final class LivenessProbe {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(2), Duration.ofMillis(200));
@@ -52,6 +55,7 @@ final class LivenessProbe {
   private boolean hasAnswered;
   private boolean hasRefused;
   private int failures;
+  private boolean isWaitingLonger;
   private boolean isPadded;
   private boolean paddedWasLost;
   private long paddedNanos;
@@ -81,7 +85,7 @@ final class LivenessProbe {
         AttendRequest.newBuilder()
             .setPadding(isPadded ? PADDING : ByteString.EMPTY)
             .setTo(term.addressee(server.incarnation()))
-            .setWaitMillis(isAnswering ? (int) holdMillis : 0)
+            .setWaitMillis(isAnswering && !isPadded ? (int) holdMillis : 0)
             .build();
     term.call(server, HostingGrpc.getAttendMethod(), request, timeout, this::answered);
   }
@@ -104,8 +108,36 @@ final class LivenessProbe {
       attend();
     } else if (answer instanceof CallResult.Failed(Throwable cause)) {
       paddedWasLost |= isPadded;
+      if (Status.fromThrowable(cause).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        waitLonger();
+      }
       failed(transaction, cause);
     }
+  }
+
+  private void waitLonger() {
+    if (isWaitingLonger) {
+      return;
+    }
+    isWaitingLonger = true;
+    long sentNanos = term.nanos();
+    term.call(
+        server,
+        HostingGrpc.getAttendMethod(),
+        AttendRequest.newBuilder().setTo(term.addressee(server.incarnation())).build(),
+        term.timeouts().giveUp(),
+        (_, answer) -> {
+          isWaitingLonger = false;
+          // A prompt answer is left to the usual call, which must also judge the padded one.
+          if (answer instanceof CallResult.Replied(AttendReply reply)
+              && !reply.getResigned()
+              && term.nanos() - sentNanos >= term.timeouts().late().toNanos()) {
+            hasAnswered = true;
+            failures = 0;
+            paddedWasLost = false;
+            detector.answered(server.incarnation());
+          }
+        });
   }
 
   private void judgeSize() {

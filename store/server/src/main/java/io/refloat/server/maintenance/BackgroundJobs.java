@@ -82,7 +82,7 @@ final class BackgroundJobs {
   synchronized boolean isResting(Epoch epoch) {
     Failures failed = failures.get(epoch);
     return failed != null
-            && environment.since(failed.lastNanos()).compareTo(backoff.after(failed.count())) < 0;
+        && environment.since(failed.lastNanos()).compareTo(backoff.after(failed.count())) < 0;
   }
 
   private void run(HostedShard shard, Lifetime.Work work) throws InterruptedException {

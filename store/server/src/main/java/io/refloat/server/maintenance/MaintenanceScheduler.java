@@ -1,6 +1,5 @@
 package io.refloat.server.maintenance;
 
-import io.refloat.server.maintenance.FlushQueue.Due;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
@@ -15,6 +14,7 @@ import io.refloat.server.hosting.MemtableAccounting;
 import io.refloat.server.hosting.UnflushedWalBytes;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.lifecycle.ServerCounters;
+import io.refloat.server.maintenance.FlushQueue.Due;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.Shard;
 import io.refloat.storage.SharedStorage;
@@ -343,7 +343,9 @@ public final class MaintenanceScheduler {
     }
     long due = now - patience(BEQUESTS_WAIT.toNanos(), busy);
     for (ShardSample sight : sights) {
-      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(due) && canFlush(sight) && queue.tryStart(new Due(sight, FLUSHES))) {
+      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(due)
+          && canFlush(sight)
+          && queue.tryStart(new Due(sight, FLUSHES))) {
         long rest =
             (long) (sight.hosted().ledger().unrecordedBytes() / BEQUEST_BYTES_PER_SECOND * 1e9);
         nextBequestNanos = now + Math.max(rest, LEAST_BETWEEN_BEQUESTS.toNanos());

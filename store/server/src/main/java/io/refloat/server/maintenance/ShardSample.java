@@ -5,7 +5,8 @@ import io.refloat.shard.Shard;
 import io.refloat.shard.ShardUsage;
 
 /** A shard as one look found it. */
-record ShardSample(HostedShard hosted, Shard shard, ShardUsage usage, long pinsLogOffset, long flushes) {
+record ShardSample(
+    HostedShard hosted, Shard shard, ShardUsage usage, long pinsLogOffset, long flushes) {
   /** A shard with this many files, some of which should be merged, is behind with compaction. */
   private static final int FILES_WHEN_BEHIND = 8;
 

@@ -2,6 +2,7 @@ package io.refloat.server.recovery;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
@@ -89,7 +90,10 @@ final class SpilledEdits {
       return Optional.empty();
     }
     List<Place> places =
-        epochs.stream().map(it -> requireNonNull(spill.byEpoch().get(it))).sorted(comparingLong(Place::offset)).toList();
+        epochs.stream()
+            .map(it -> requireNonNull(spill.byEpoch().get(it)))
+            .sorted(comparingLong(Place::offset))
+            .toList();
     try {
       return Optional.of(read(spill.file(), places));
     } catch (StorageException e) {
@@ -110,7 +114,8 @@ final class SpilledEdits {
       ByteBuffer all = file.read(start, Math.toIntExact(places.get(to - 1).end() - start)).slice();
       for (Place place : places.subList(from, to)) {
         ByteBuffer own = all.slice(Math.toIntExact(place.offset() - start), place.bytes());
-        groups.add(new EditGroup(place.epoch(), place.edits(), place.bytes(), List.of(own)).joined());
+        groups.add(
+            new EditGroup(place.epoch(), place.edits(), place.bytes(), List.of(own)).joined());
       }
     }
     return groups;

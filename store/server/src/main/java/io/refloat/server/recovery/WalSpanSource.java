@@ -1,6 +1,5 @@
 package io.refloat.server.recovery;
 
-import java.util.List;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -88,7 +88,9 @@ final class WalSpanSource {
         own.get().groups().stream().map(EditGroup::joined).toList(), own.get().stoppedAt());
   }
 
-  /** The whole groups of a piece that has been fetched before, and has edits of all these epochs. */
+  /**
+   * The whole groups of a piece that has been fetched before, and has edits of all these epochs.
+   */
   List<EditGroup> fetchAgain(WalPiece piece, SortedMap<Long, Long> flushedThrough)
       throws InterruptedException {
     Optional<List<EditGroup>> aside = spilled.read(piece, flushedThrough.keySet());
@@ -106,11 +108,7 @@ final class WalSpanSource {
             "fetch-edits",
             () -> {
               try {
-                content.complete(
-                    fetchAgain(piece, only)
-                        .getFirst()
-                        .content()
-                        .getFirst());
+                content.complete(fetchAgain(piece, only).getFirst().content().getFirst());
               } catch (RuntimeException e) {
                 content.completeExceptionally(e);
               }

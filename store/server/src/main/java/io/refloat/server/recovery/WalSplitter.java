@@ -34,6 +34,11 @@ public final class WalSplitter {
   private static final Logger log = LoggerFactory.getLogger(WalSplitter.class);
   static final int READ_AT_ONCE = 3;
 
+  /** A writer on slow storage leaves many small stretches, and to read one is all waiting. */
+  private static final int SMALL_AT_ONCE = 32;
+
+  private static final long SMALL_BYTES = 32 << 10;
+
   /** Of edits, after which a piece ends. A usual segment of the file service is one piece. */
   static final long PIECE_BYTES = 24 << 20;
 
@@ -53,6 +58,7 @@ public final class WalSplitter {
   private final Lifetime lifetime;
   private final Environment environment;
   private final ServerCounters counters;
+  private final Semaphore smallTurns = new Semaphore(SMALL_AT_ONCE, true);
   private final Semaphore turns = new Semaphore(READ_AT_ONCE, true);
 
   /** The one asked for longest ago comes first. Guarded by this, as are the slots' fields. */
@@ -115,7 +121,7 @@ public final class WalSplitter {
   /** Begins to split a stretch that will probably be asked for. Never blocks. */
   public synchronized void readAhead(long owner, Span stretch) {
     var key = new Key(owner, stretch);
-    if (!slots.containsKey(key) && turns.getQueueLength() < MOST_QUEUED) {
+    if (!slots.containsKey(key) && turnsFor(key).getQueueLength() < MOST_QUEUED) {
       slots.putLast(key, begin(key, PIECE_BYTES));
     }
   }
@@ -123,7 +129,7 @@ public final class WalSplitter {
   private synchronized Slot slotFor(EditQuery wanted) {
     var key = new Key(wanted.dead(), wanted.stretch());
     Slot known = slots.get(key);
-    if (known == null && turns.getQueueLength() >= MOST_QUEUED) {
+    if (known == null && turnsFor(key).getQueueLength() >= MOST_QUEUED) {
       throw Status.RESOURCE_EXHAUSTED
           .withDescription("too many stretches of log are waiting to be split here")
           .asRuntimeException();
@@ -143,13 +149,21 @@ public final class WalSplitter {
     lifetime.start(
         "queue-to-split",
         () -> {
-          turns.acquire();
+          turnsFor(key).acquire();
           while (!makeRoomFor(slot)) {
             environment.sleep(LOOK_FOR_ROOM_EVERY);
           }
           lifetime.startDedicated("split-stretch", () -> split(slot, enoughBytes));
         });
     return slot;
+  }
+
+  static boolean isSmall(Span stretch) {
+    return stretch.bytes() <= SMALL_BYTES;
+  }
+
+  private Semaphore turnsFor(Key key) {
+    return isSmall(key.stretch()) ? smallTurns : turns;
   }
 
   private synchronized boolean makeRoomFor(Slot next) {
@@ -192,7 +206,7 @@ public final class WalSplitter {
       forget(slot);
       slot.split.completeExceptionally(e);
     } finally {
-      turns.release();
+      turnsFor(slot.key).release();
     }
   }
 

@@ -1,7 +1,5 @@
 package io.refloat.server.recovery;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.lifecycle.Lifetime;
@@ -17,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the edits do not all fit in memory, more passes follow, each for as many whole shards as
  * do. Were each shard to fetch its own, the log would be read once for every one of them. Only a
- * shard that is too heavy for a pass does that, as its replay goes along. If that would still read the tail many times, it is first {@linkplain SpilledEdits spilled} in order of shard.
+ * shard that is too heavy for a pass does that, as its replay goes along. If that would still read
+ * the tail many times, it is first {@linkplain SpilledEdits spilled} in order of shard.
  */
 final class WalTailFetcher {
   private static final int LEAST_AT_ONCE = 3;
@@ -94,7 +95,10 @@ final class WalTailFetcher {
     int useful =
         Math.clamp(
             (long) AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE, MOST_AT_ONCE);
-    lanes = Math.clamp(log.tail().size(), 1, useful);
+    // Lanes beyond the useful ones must find only small stretches.
+    boolean hasFewLarge =
+        log.tail().stream().filter(it -> !WalSplitter.isSmall(it)).count() <= useful;
+    lanes = Math.clamp(log.tail().size(), 1, hasFewLarge ? MOST_AT_ONCE : useful);
   }
 
   private static CheckpointReader readerOf(
@@ -148,16 +152,21 @@ final class WalTailFetcher {
   /** One bequest of this epoch has been replayed, or never will be. */
   void letGo(Epoch epoch) {
     WalTail tail = tailOf(epoch.value());
-    tail.ready.whenComplete((_, _) -> {
- tail.letGo();
- if (bequestsLeft.decrementAndGet() == 0) { spilled.discard(); }
-});
+    tail.ready.whenComplete(
+        (_, _) -> {
+          tail.letGo();
+          if (bequestsLeft.decrementAndGet() == 0) {
+            spilled.discard();
+          }
+        });
   }
 
   private void gather() throws InterruptedException {
     try {
       gatherWhatFits();
-      tails.values().stream().filter(it -> it.missingBytes() == 0).forEach(it -> it.ready.complete(null));
+      tails.values().stream()
+          .filter(it -> it.missingBytes() == 0)
+          .forEach(it -> it.ready.complete(null));
       if (passesLeft() > MOST_PASSES) {
         spill();
       }
@@ -234,8 +243,11 @@ final class WalTailFetcher {
         inOrder.size(),
         index -> {
           WalPiece piece = inOrder.get(index);
-          Iterator<WalTail> lacking = tails.values().stream().filter(it -> it.lacks(piece)).iterator();
-          if (works.get() && lacking.hasNext() && !spilled.write(piece, () -> fetchNextFew(piece, lacking))) {
+          Iterator<WalTail> lacking =
+              tails.values().stream().filter(it -> it.lacks(piece)).iterator();
+          if (works.get()
+              && lacking.hasNext()
+              && !spilled.write(piece, () -> fetchNextFew(piece, lacking))) {
             works.set(false);
           }
         });
@@ -289,7 +301,8 @@ final class WalTailFetcher {
               .filter(tail -> tail.lacks(piece))
               .forEach(tail -> wanted.put(tail.epoch, tail.flushedThrough));
           if (!wanted.isEmpty()) {
-source.fetchAgain(piece, wanted)
+            source
+                .fetchAgain(piece, wanted)
                 .forEach(group -> tailOf(group.epoch()).fill(piece, group));
           }
         });

@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.refloat.storage.FileReader;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -28,7 +29,9 @@ class SlowReadsTest {
 
           long start = it.driver.nanos();
           List<Supplier<ByteBuffer>> reads =
-              IntStream.range(0, 1_200).mapToObj(i -> files.get(i % 20).beginRead(0, 1_000)).toList();
+              IntStream.range(0, 1_200)
+                  .mapToObj(i -> files.get(i % 20).beginRead(0, 1_000))
+                  .toList();
           reads.forEach(read -> assertThat(read.get().remaining()).isEqualTo(1_000));
           assertThat(it.driver.since(start)).isLessThan(Duration.ofSeconds(15));
         });
