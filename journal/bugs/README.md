@@ -340,3 +340,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed |
 | SR2, SR3, ST5, ST15 | [Tries with a fixed time never ended on slow disks and links](slow-storage-was-taken-for-dead.md) | fixed |
+| OT4 | [One place that hung kept every lane for copies](hung-place-kept-every-lane.md) | fixed |
+| OT5 | [The mark of a failed scan became part of a row's key](failed-scans-mark-became-a-key.md) | fixed |
+| OT6 | [A backup that failed in an unmounted folder kept its name](unmounted-folder-passed-for-a-discard.md) | fixed |
+| OT7 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
+| DA7 | [Patterns within the documented limits were refused](patterns-within-the-limits-were-refused.md) | fixed |

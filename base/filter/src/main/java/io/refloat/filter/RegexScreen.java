@@ -117,9 +117,10 @@ final class RegexScreen {
     Matcher repeat = here(REPEAT);
     Matcher flags = here(FLAGS);
     if (repeat.lookingAt()) {
-      // Each copy may be optional. What is not a valid repeat stands for its own characters.
+      // An optional copy takes one more. What is not a valid repeat stands for its own characters.
       long copies = Math.max(count(repeat.group(1)), count(repeat.group(2))) + 1;
-      grow((operand + 1) * copies - operand + repeat.end() - at);
+      long optional = copies - count(repeat.group(1));
+      grow(operand * (copies - 1) + optional + repeat.end() - at);
       at = repeat.end();
     } else if (flags.lookingAt()) {
       at = flags.end();

@@ -5,8 +5,8 @@ public final class ServerPatternLimits {
   /** Compiling cannot be interrupted, and this many take some milliseconds. */
   public static final long MAX_INSTRUCTIONS = 10_000;
 
-  /** Instructions times bytes. It allows a pattern of a hundred on the largest value. */
-  public static final long MAX_STEPS_PER_MATCH = 1L << 30;
+  /** Instructions times bytes: 2³⁰, and room for the three that every program has. */
+  public static final long MAX_STEPS_PER_MATCH = (1L << 30) + 3 * (10L << 20);
 
   private ServerPatternLimits() {}
 }

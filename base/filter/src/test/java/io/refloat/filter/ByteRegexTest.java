@@ -45,6 +45,11 @@ class ByteRegexTest {
   }
 
   @Test
+  void anExactRepeatCountsAsItsCopies() {
+    assertThat(new RegexScreen("a{1000}".repeat(9), 10_000).instructions()).isLessThan(9_100);
+  }
+
+  @Test
   void aPatternMatchesAllOfTheRawBytes() {
     assertThat(matches("b", "abc")).isFalse();
     assertThat(matches("b+", "abc")).isFalse();

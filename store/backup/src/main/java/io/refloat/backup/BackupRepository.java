@@ -168,11 +168,13 @@ public final class BackupRepository implements Closeable {
     }
   }
 
-  /** The same for one attempt, which need not have begun. */
-  public void discard(BackupId id) throws IOException {
+  /** The same for one attempt, which need not have begun. Says whether it was there. */
+  public boolean discard(BackupId id) throws IOException {
+    boolean wasThere = store.size(id.headerKey()).isPresent();
     store.delete(id.indexKey());
     store.delete(id.manifestKey());
     store.delete(id.headerKey());
+    return wasThere;
   }
 
   /** Deletes the files that no backup needs, and returns how many there were. */

@@ -1,6 +1,7 @@
 package io.refloat.backup;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Deadline;
@@ -60,6 +61,9 @@ public final class FileCopier {
           .<CopyFilesRequest, Throttle>build()
           .asMap();
 
+  /** No place gets every lane, since one that hangs or crawls would keep them. */
+  private final Map<String, Semaphore> lanesOfPlaces = new MapMaker().weakValues().makeMap();
+
   private record Batch(CompletableFuture<CopyFilesReply> reply, Deadline wanted) {}
 
   public FileCopier(SharedStorage storage, VersionGate version, Environment environment) {
@@ -108,6 +112,8 @@ public final class FileCopier {
       reply.addAllFiles(
           copyEach(
               request.getFilesList(),
+              lanesOfPlaces.computeIfAbsent(
+                  request.getWhere(), _ -> new Semaphore(FILES_OF_A_SERVER - 1, true)),
               file -> request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt)));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
@@ -123,7 +129,8 @@ public final class FileCopier {
   /**
    * A small file costs mostly round trips and syncs. Returns or throws once every copy has ended.
    */
-  private List<BackupFile> copyEach(List<BackupFile> files, Copy copy) throws IOException {
+  private List<BackupFile> copyEach(List<BackupFile> files, Semaphore lanesOfPlace, Copy copy)
+      throws IOException {
     var copied = new BackupFile[files.size()];
     var next = new AtomicInteger();
     var failure = new AtomicReference<@Nullable Exception>();
@@ -131,11 +138,13 @@ public final class FileCopier {
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
+              lanesOfPlace.acquireUninterruptibly();
               freeLanes.acquireUninterruptibly();
               try {
                 copied[i] = copy.of(files.get(i));
               } finally {
                 freeLanes.release();
+                lanesOfPlace.release();
               }
             }
           } catch (IOException | RuntimeException e) {

@@ -13,11 +13,19 @@ record RoomSurvey(NodeDirectory nodes) {
   long measure() {
     List<CompletableFuture<Double>> rooms =
         nodes.all().stream().filter(FileNodeInfo::isWorking).map(this::ask).toList();
+    return roomOf(rooms.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** How many bytes of files fit on nodes with so much room each. */
+  static long roomOf(List<Double> rooms) {
     if (rooms.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    int copies = rooms.size() > COPIES ? COPIES : Math.min(MIN_COPIES, rooms.size());
-    return (long) (rooms.stream().mapToDouble(CompletableFuture::join).sum() / copies);
+    if (rooms.size() > COPIES) {
+      return (long) (rooms.stream().mapToDouble(it -> it).sum() / COPIES);
+    }
+    // Each takes a copy of everything, until too few are left.
+    return rooms.stream().sorted().toList().get(Math.max(rooms.size() - MIN_COPIES, 0)).longValue();
   }
 
   /** A node that does not say, as one of an older build, may have any room. */

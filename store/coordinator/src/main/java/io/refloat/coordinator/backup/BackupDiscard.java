@@ -29,7 +29,7 @@ record BackupDiscard(TransferContext context, Transfer transfer) {
     environment.startDedicated(
         "discard",
         () -> {
-          keepTrying(environment);
+          keepTrying(environment, over::raise);
           over.raise();
         });
     try {
@@ -41,10 +41,10 @@ record BackupDiscard(TransferContext context, Transfer transfer) {
   }
 
   /** A place that has never answered gets no second try. */
-  private void keepTrying(Environment environment) {
+  private void keepTrying(Environment environment, Runnable answered) {
     int most = transfer.stage() == Transfer.Stage.NEW ? 1 : MOST_TRIES;
     try {
-      for (int tries = 1; !tryOnce() && tries < most; tries++) {
+      for (int tries = 1; !tryOnce(answered) && tries < most; tries++) {
         environment.sleep(CopyDispatcher.REST.multipliedBy(tries));
       }
     } catch (InterruptedException _) {
@@ -52,11 +52,12 @@ record BackupDiscard(TransferContext context, Transfer transfer) {
     }
   }
 
-  /** Says whether that is the end of it. */
-  boolean tryOnce() {
+  /** Says whether that is the end of it. A place that lacks the backup may just not be mounted. */
+  boolean tryOnce(Runnable answered) {
     try (BackupRepository repository = context.order().where().open()) {
-      repository.discard(context.idOf(transfer));
-      return true;
+      boolean wasThere = repository.discard(context.idOf(transfer));
+      answered.run();
+      return wasThere;
     } catch (IOException | RuntimeException e) {
       log.warn("Cannot discard backup {}: {}", context.order().backup(), e.toString());
       return !BackupException.mayPass(e);

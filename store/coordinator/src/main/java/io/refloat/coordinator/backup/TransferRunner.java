@@ -96,7 +96,8 @@ public final class TransferRunner {
         }
       } catch (RolledBackException _) {
         if (!restore) {
-          new BackupDiscard(context, first).tryOnce(); // this thread may have stored a late header
+          new BackupDiscard(context, first)
+              .tryOnce(() -> {}); // this thread may have stored a late header
         }
       }
     } catch (RolledBackException | NotActiveException | InterruptedException e) {

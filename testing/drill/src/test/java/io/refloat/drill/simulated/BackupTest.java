@@ -49,6 +49,58 @@ class BackupTest {
   private final NumberedRows rows = new NumberedRows(2_000, 1_000);
 
   @Test
+  void aBackupThatFailsWhileItsFolderIsAwayFreesItsNameOnceThatIsBack(@TempDir Path other) {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster);
+          long id = admin(cluster).submit(backUp("b").withCopyRate(SLOW));
+          cluster.sleep(Duration.ofSeconds(10));
+          Path away = Files.move(where, other.resolve("away"));
+          Files.createDirectory(where);
+          admin(cluster).cancel(id);
+          admin(cluster).await(id);
+          cluster.sleep(Duration.ofSeconds(30));
+
+          Files.move(where, other.resolve("mount-point"));
+          Files.move(away, where);
+          cluster.sleep(Duration.ofSeconds(30));
+
+          try (BackupRepository repository = new BackupLocation(where.toString()).open()) {
+            assertThat(repository.list()).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void copiesThatHangInOnePlaceHoldUpNoOther(@TempDir Path other) {
+    PlainCluster.run(
+        cluster -> {
+          List.of("server-2", "server-3").forEach(cluster::kill);
+          cluster.await("one is left", () -> cluster.liveServers().size() == 1);
+          Table table = cluster.create("t", 64);
+          var value = new byte[40 << 10];
+          for (int row = 0; row < 256; row++) {
+            cluster.simulation.driver().random().nextBytes(value);
+            table.write(
+                RowChange.of("%02x-row".formatted(row))
+                    .put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+          }
+          cluster.create("small", 1).write(RowChange.of("row").put("f", "q", "v"));
+          for (String name : List.of("b", "c")) {
+            admin(cluster).submit(backUp(name).withCopyRate(SLOW));
+          }
+          cluster.sleep(Duration.ofSeconds(10));
+
+          long id =
+              admin(cluster).submit(OperationRequest.createBackup("small", "s", other.toString()));
+
+          cluster.await(
+              "it ends",
+              () -> admin(cluster).operation(id).getState() == Operation.State.COMPLETED);
+        });
+  }
+
+  @Test
   void aYoungerClusterRestoresItAndItsLaterEditsWin() {
     PlainCluster.run(
         cluster -> {

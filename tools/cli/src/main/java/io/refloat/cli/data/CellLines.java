@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * lines are skipped. Only its newline shows that a line is whole.
  */
 final class CellLines {
+  /** What a failed scan prints last. No line has so many tabs, whatever is joined to it. */
+  static final String CUT_OFF = "(cut off)\t\t\t\t";
+
   /** Follows a timestamp that a server picked. */
   static final String PICKED = "s";
 
@@ -72,6 +75,9 @@ final class CellLines {
       text = lines.next();
       if (text == null) {
         return null;
+      }
+      if (text.startsWith(CUT_OFF)) {
+        throw lines.bad("the scan that printed this failed, so the input is cut off here");
       }
       if (!lines.isTerminated()) {
         throw lines.bad("it does not end with a newline, so the input may have been cut off");

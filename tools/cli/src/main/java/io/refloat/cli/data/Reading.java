@@ -147,7 +147,7 @@ final class Reading {
   /** Ends the output with a line that {@code import} refuses, also if there was no row. */
   void markFailed(Output output) {
     if (isTsv(output)) {
-      output.stream().print("\n(cut off) ");
+      output.stream().print("\n" + CellLines.CUT_OFF);
     }
   }
 

@@ -756,6 +756,7 @@ class StoreCommandsTest {
     for (String how : List.of("half", "half --bulk")) {
       assertThat(importInto(how, midway.out()).err()).contains("cut off");
       assertThat(importInto(how, atOnce.out()).err()).contains("cut off");
+      assertThat(importInto(how, atOnce.out() + "next\tm:q\tv\n").err()).contains("cut off");
     }
     assertThat(succeed("scan half --tsv").out()).isEmpty();
     assertThatThrownBy(scanOfATableThatIsDropped("--json")::json).isInstanceOf(IOException.class);

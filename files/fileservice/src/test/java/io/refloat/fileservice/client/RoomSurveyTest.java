@@ -1,0 +1,15 @@
+package io.refloat.fileservice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoomSurveyTest {
+  @Test
+  void threeNodesEachTakeACopyUntilTwoAreFull() {
+    assertThat(RoomSurvey.roomOf(List.of(150.0, 150.0, 150.0))).isEqualTo(150);
+    assertThat(RoomSurvey.roomOf(List.of(0.0, 900.0, 150.0))).isEqualTo(150);
+    assertThat(RoomSurvey.roomOf(List.of(150.0, 150.0, 150.0, 150.0))).isEqualTo(200);
+  }
+}
