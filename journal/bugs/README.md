@@ -306,8 +306,17 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | GW2 | [Keys of progress broke Node's scans](progress-key-was-no-text.md) | fixed |
 | GW3 | [A paused caller kept a row from all others](paused-caller-held-a-row.md) | fixed |
-| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed |
-| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | open |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies |
+| CN1 | [HBase's `ColumnPrefixFilter` matched other columns](hbase-client-quotes-prefixes-twice.md) | fixed |
+| CN2 | [A caller with a slow clock could not delete a range of time](slow-clock-could-not-delete-versions.md) | fixed |
+| GW12 | [A batch of many deletes of a range of time never ended](batch-of-ranged-deletes-never-ended.md) | fixed |
+| GW7, GW13 | [A gateway refused large rows that it had room for](gateway-paid-twice-for-large-rows.md) | fixed |
+| GW14 | [A caller's slow clock shortened its deadlines](slow-clock-shortened-deadlines.md) | fixed |
+| UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
+| AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
+| GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
+| N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
+| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | OP8, N38 | [A mount that never answered kept a machine's other nodes down](hung-mount-kept-a-machine-down.md) | fixed |
 | OP9 | [`cluster down` killed a deployed machine, and denied it](down-killed-nodes-and-denied-it.md) | fixed |
 | OT3 | [A damaged `cluster-id` kept a machine's servers down](damaged-cluster-id-kept-nodes-down.md) | fixed |

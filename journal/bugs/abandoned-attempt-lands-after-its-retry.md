@@ -59,7 +59,7 @@ A gateway without a reading from the last 10 s is refused with one, which costs 
 Take two histories. In one, a delete is held up, its caller sends it again and writes a value, and then the first arrives. In the other, that first delete is another caller's, and still awaited.
 A request has no id, so only its deadline can tell them apart. We held that it cannot in these cases, of which only the first stands whole:
 
-- The caller gave up *before* the deadline, because its connection broke or it cancelled. `AbandonedAttemptTest.anAttemptThatIsGivenUpBeforeItsDeadlineCanStillLandAfterItsRetry` shows it.
+- The caller gave up *before* the deadline, because its connection broke or it cancelled. `AbandonedAttemptTest.anAttemptThatIsGivenUpBeforeItsDeadlineDoesNotLandAfterItsRetry` shows it.
 - The client does not say when it began, as with Node's and with every change to a table. The timeout then counts from the arrival at the gateway.
 - The clocks mislead: the caller's is set forward just before the attempt, a proxy puts callers with different clocks on one connection, or the receiving machine is suspended so that its monotonic clock stands still.
 

@@ -1,6 +1,6 @@
 # A waiting alteration and a resumed scan reached a namesake
 
-Id: GW8, CL20 (N13). Status: fixed.
+Id: GW8, CL20 (N13). Status: fixed for clients that return cookies.
 
 Found by: independent tests of the gateway and of the client at `67bf8071`.
 
@@ -9,8 +9,8 @@ Found by: independent tests of the gateway and of the client at `67bf8071`.
 **Cause.** Both went by names.
 
 **Fix.** From cluster version 9 an alteration carries the table's id and its highest family id, and the coordinator checks them under the lock. A read's first headers carry its pin as routing cookies, which Google's Java client returns when it resumes.
-A client that returns no cookies, such as Node's, sends nothing that tells a resumed read from a new one. Entries of `MutateRows` that are tried again still go by name.
+A client that returns no cookies, such as Node's, sends nothing that tells a resumed read from a new one. Its test is expected to fail. Entries of `MutateRows` that are tried again get the same cookies, once the batch has been answered.
 
 **Tests.** `NamesakeTest`. The two of resumed reads were seen to fail.
 
-**Cost.** One more look at the schema for each alteration. A read that is resumed after any change to the set of families may end `NOT_FOUND`.
+**Cost.** One more look at the schema for each alteration. A read or batch that is resumed after any family was dropped may fail.

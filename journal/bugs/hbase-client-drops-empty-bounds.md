@@ -9,8 +9,16 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 **Cause.** The library takes an empty bound for none, and sends every very high timestamp as the same one.
 
 **Fix.** From that library the gateway refuses a range of values or qualifiers with no bound, also inside a condition or a predicate, and a put at the highest whole millisecond. It does the same for a user agent that names no gRPC library.
-Four other requests reach the gateway as valid ones that mean something else. We found no safe way to tell them, and [the manual](../../docs/using/bigtable.md) lists them.
+A `KeyOnlyFilter` arrives as a chain of its own that also limits versions to one, and the gateway takes that limit out. If that chain is the whole filter it is refused, since a `BigtableFilter` that strips the newest versions looks the same.
 
-**Tests.** The first two of `LibraryQuirksTest`, seen to fail. A replaced user agent has no test.
+**What is left.** By the library's adapters, each of these arrives as the same bytes as a valid request with another answer. `ForeignClientsTest` has an expected failure for each.
+
+| request | arrives as |
+|---|---|
+| One family's range of time | A `FamilyFilter` and then a filter on timestamps |
+| A `TimestampsFilter` with no timestamps | The filter that passes all, as a `MultiRowRangeFilter` does |
+| `checkAndMutate` for an empty value | A check that the cell is absent. HBase takes the two alike, but a program that was written for Bigtable may rely on the difference |
+
+**Tests.** The first three of `LibraryQuirksTest` and `ForeignClientsTest.keysOnlyKeepsAllVersions`, seen to fail. A replaced user agent has no test.
 
 **Cost.** `GREATER_OR_EQUAL` with an empty value is sent alike, and so is refused too.

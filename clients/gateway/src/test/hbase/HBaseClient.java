@@ -11,7 +11,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 /**
  * HBase's API, unchanged, against the address in the property {@code gateway}. With the argument
  * {@code features} it tries tables, writes, reads and filters, and with {@code odd-scans} those
- * that the library gets wrong. With {@code overwrite} it replaces a cell. Otherwise it plays its
+ * that the library gets wrong. With {@code altered} it makes one request that the library alters, and with {@code overwrite} it replaces a cell. Otherwise it plays its
  * part in RackLossTest.
  */
 static final PrintStream toTest = takeStandardOutput();
@@ -41,6 +41,8 @@ void main(String[] arguments) throws Exception {
       features(connection);
     } else if (arguments[0].equals("odd-scans")) {
       oddScans(connection);
+    } else if (arguments[0].equals("altered")) {
+      altered(connection, arguments[1]);
     } else if (arguments[0].equals("overwrite")) {
       Table table = connection.getTable(TableName.valueOf("micros"));
       long shown = table.get(new Get(Q)).rawCells()[0].getTimestamp();
@@ -131,6 +133,42 @@ void oddScans(Connection connection) throws Exception {
       "[]", table, new Scan().withStopRow(toBytes("aa")).setFilter(new PrefixFilter(toBytes("b"))));
   expectUnlessRefused("[]", table, new Scan().setTimeRange(0, 0));
   expectUnlessRefused("[]", table, new Scan().setColumnFamilyTimeRange(F, 0, 0));
+}
+
+void altered(Connection connection, String request) throws Exception {
+  TableName name = TableName.valueOf(request);
+  var descriptor = TableDescriptorBuilder.newBuilder(name);
+  for (byte[] family : List.of(F, G)) {
+    descriptor.setColumnFamily(ColumnFamilyDescriptorBuilder.newBuilder(family).setMaxVersions(2).build());
+  }
+  connection.getAdmin().createTable(descriptor.build());
+  Table table = connection.getTable(name);
+  table.put(new Put(Q).addColumn(F, Q, 1, Q).addColumn(F, Q, 2, Q).addColumn(G, Q, 1, new byte[0]));
+  Get get = new Get(Q);
+  switch (request) {
+    case "prefixes" -> prefixes(table);
+    case "keys-only" -> {
+      expect(2, table.get(get.setFilter(new KeyOnlyFilter())).size());
+      expect(2, table.get(get.addFamily(F).readAllVersions()).size());
+    }
+    case "family-range" -> expect(2, table.get(get.setColumnFamilyTimeRange(F, 1, 3)).size());
+    case "no-timestamps" -> expect(0, table.get(get.setFilter(new TimestampsFilter(List.of()))).size());
+    default -> expect(true, table.checkAndMutate(Q, G).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
+  }
+}
+
+void prefixes(Table table) throws Exception {
+  List<String> prefixes = List.of("a@b", "a@@", "a@{", "{é}", "\\@\0");
+  for (String prefix : prefixes) {
+    table.put(new Put(Q).addColumn(F, toBytes(prefix + "x"), toBytes(prefix)));
+  }
+  for (String prefix : prefixes) {
+    byte[] bytes = toBytes(prefix);
+    for (var filter : List.of(new ColumnPrefixFilter(bytes), new MultipleColumnPrefixFilter(new byte[][] {bytes, G}))) {
+      expect("[" + prefix + "]", values(table.get(new Get(Q).setFilter(filter))));
+    }
+    expect("[" + prefix + "]", values(table.get(new Get(Q).addColumn(F, toBytes(prefix + "x")))));
+  }
 }
 
 void expectUnlessRefused(String expected, Table table, Scan scan) {

@@ -54,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -114,11 +115,28 @@ public final class Admin {
    * An operation that has been accepted is cancelled, unless it is too late for that.
    */
   public Operation run(OperationRequest request, CompletableFuture<?> left) {
+    return succeeded(runWhile(request, left, this::await));
+  }
+
+  /**
+   * The same, but after {@code wait}, at most 5 s, it returns the operation as it stands. That then
+   * goes on, whoever leaves.
+   */
+  public Operation start(OperationRequest request, CompletableFuture<?> left, Duration wait) {
+    return succeeded(runWhile(request, left, id -> await(id, wait)));
+  }
+
+  private Operation runWhile(
+      OperationRequest request, CompletableFuture<?> left, LongFunction<Operation> waiting) {
     long id = RefloatException.await(() -> submitAsync(request, left, Runnable::run), true);
     CompletableFuture<?> cancellation =
         left.thenRun(() -> environment.start("cancel", () -> tryToCancel(id)));
-    Operation ended = await(id);
+    Operation operation = waiting.apply(id);
     cancellation.cancel(false);
+    return operation;
+  }
+
+  private static Operation succeeded(Operation ended) {
     if (ended.getState() == Operation.State.ROLLED_BACK) {
       throw new RefloatException(
           Code.ROLLED_BACK,

@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
@@ -10,6 +11,7 @@ import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
 import io.refloat.protocol.table.Granularity;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -127,6 +129,33 @@ public final class RowChange {
    */
   public RowChange stampedByClockAhead(Duration ahead) {
     change.setAuthorAheadMicros(TimeUnit.MICROSECONDS.convert(ahead));
+    return this;
+  }
+
+  /**
+   * For a proxy whose caller may send a change again through another. All changes of a row with the
+   * same token and step share one outcome, for as long as the shard remembers it. It needs cluster
+   * version 9.
+   *
+   * @param step tells apart the changes that one request leads to
+   * @param firstSentMillis unless 0, a change that may have been forgotten fails with {@code
+   *     FORGOTTEN}
+   */
+  public RowChange withIdempotencyToken(ByteString token, int step, long firstSentMillis) {
+    ByteBuffer hash =
+        ByteBuffer.wrap(
+            Hashing.sha256()
+                .newHasher()
+                .putInt(step)
+                .putInt(token.size())
+                .putBytes(token.concat(row()).toByteArray())
+                .hash()
+                .asBytes());
+    change
+        .getSharedIdBuilder()
+        .setClientId(hash.getLong())
+        .setNumber(Integer.toUnsignedLong(hash.getInt()))
+        .setStamp(firstSentMillis);
     return this;
   }
 

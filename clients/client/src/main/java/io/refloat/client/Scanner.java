@@ -16,7 +16,6 @@ import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public final class Scanner implements Iterable<Row> {
   private final Executor callbacks;
   private final String table;
   private final Scan scan;
-  private final Consumer<Row> pieceListener;
+  private final PieceListener pieceListener;
   private final BooleanSupplier callerHasLeft;
   private Queue<Row> fetched = new ArrayDeque<>();
 
@@ -76,7 +75,7 @@ public final class Scanner implements Iterable<Row> {
       Executor callbacks,
       String table,
       Scan scan,
-      Consumer<Row> pieceListener,
+      PieceListener pieceListener,
       BooleanSupplier callerHasLeft) {
     this.callerHasLeft = callerHasLeft;
     this.pieceListener = pieceListener;
@@ -342,6 +341,7 @@ public final class Scanner implements Iterable<Row> {
 
   private void beginRowAgain(ByteString key) {
     cut = null;
+    pieceListener.onDropped().run();
     if (++failedTries == MAX_TRIES_AT_A_ROW) {
       failedTries = 0;
       throw tooLarge(key, "is large, and kept changing while it was read");

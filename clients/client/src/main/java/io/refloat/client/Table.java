@@ -35,7 +35,7 @@ public final class Table {
   private final String name;
   private final RowTransport router;
   private final Executor callbacks;
-  private final Consumer<Row> pieceListener;
+  private final PieceListener pieceListener;
   private final @Nullable Caller caller;
 
   private record Caller(
@@ -44,14 +44,14 @@ public final class Table {
       BooleanSupplier isWaiting) {}
 
   Table(String name, RowTransport router, Executor callbacks) {
-    this(name, router, callbacks, piece -> {}, null);
+    this(name, router, callbacks, PieceListener.NONE, null);
   }
 
   private Table(
       String name,
       RowTransport router,
       Executor callbacks,
-      Consumer<Row> pieceListener,
+      PieceListener pieceListener,
       @Nullable Caller caller) {
     this.callbacks = callbacks;
     this.caller = caller;
@@ -100,7 +100,12 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(name, router, callbacks, listener, caller);
+    return withPieceListener(listener, () -> {});
+  }
+
+  /** The same, and runs {@code onDropped} when a row is begun again, which frees its pieces. */
+  public Table withPieceListener(Consumer<Row> listener, Runnable onDropped) {
+    return new Table(name, router, callbacks, new PieceListener(listener, onDropped), caller);
   }
 
   /**

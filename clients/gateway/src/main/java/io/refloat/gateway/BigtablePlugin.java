@@ -40,7 +40,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     var options = ClientOptions.DEFAULT.withMaxOutstandingBytes(settings.memoryBytes());
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
-    var calls = new CallDispatcher(client, settings.memoryBytes(), environment);
+    var calls = new CallDispatcher(client, settings.memoryBytes(), network.version(), environment);
     addData(calls, client, names, network.version(), environment);
     var tables = new TableAdminHandlers(client.admin(), names, network.version());
     addAdmin(calls, tables);
@@ -106,6 +106,7 @@ public final class BigtablePlugin implements GatewayPlugin {
 
   private static void addBackups(CallDispatcher calls, BackupHandlers backups) {
     calls.addUnary(BigtableTableAdminGrpc.getCreateBackupMethod(), backups::create);
+    calls.addUnary(BackupHandlers.GET_OPERATION, backups::poll);
     calls.addUnary(BigtableTableAdminGrpc.getGetBackupMethod(), backups::get);
     calls.addUnary(BigtableTableAdminGrpc.getListBackupsMethod(), backups::list);
     calls.addUnary(BigtableTableAdminGrpc.getUpdateBackupMethod(), backups::update);

@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.CallerPings;
 import io.refloat.simulation.Simulation;
 import java.util.List;
@@ -239,7 +240,8 @@ class AbandonedAttemptTest {
 
   /** A limit of Bigtable's protocol: no server can tell such an attempt from a new call. */
   @Test
-  void anAttemptThatIsGivenUpBeforeItsDeadlineCanStillLandAfterItsRetry() {
+  @KnownBug(id = "N22", failsWith = "[\"delete\", \"newer\", \"delete\"]")
+  void anAttemptThatIsGivenUpBeforeItsDeadlineDoesNotLandAfterItsRetry() {
     run(
         (simulation, store, gateway) -> {
           HeldStream<?> abandoned = begin(gateway, DELETE);
@@ -249,7 +251,7 @@ class AbandonedAttemptTest {
           simulation.driver().sleep(ofSeconds(1));
           abandoned.hangUp();
 
-          assertThat(store.applied).containsExactly("delete", "newer", "delete");
+          assertThat(store.applied).containsExactly("delete", "newer");
         });
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.ListBackupsRequest;
@@ -12,6 +13,7 @@ import com.google.cloud.bigtable.admin.v2.models.RestoreTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.UpdateBackupRequest;
 import com.google.cloud.bigtable.data.v2.models.Query;
 import io.grpc.Status;
+import io.refloat.client.OperationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -109,6 +111,43 @@ class BackupsTest extends BigtableTestCase {
     assertThat(listed)
         .filteredOn(it -> it.startsWith("-day"))
         .containsExactly("-day3", "-day1", "-day2");
+  }
+
+  @Test
+  void aBackupThatMustWaitIsAnsweredAsUnfinishedAndCanBePolled() throws Exception {
+    long hold = cluster.direct.admin().submit(OperationRequest.holdTable(name));
+    var backup =
+        cluster
+            .adminStub()
+            .createBackupOperationCallable()
+            .futureCall(request(NEXT_WEEK).toProto("p", "i"));
+
+    try {
+      assertThat(backup.getInitialFuture().get(30, TimeUnit.SECONDS).isDone()).isFalse();
+    } finally {
+      cluster.direct.admin().cancel(hold);
+    }
+
+    assertThat(Backup.fromProto(backup.get())).isEqualTo(cluster.admin.getBackup("c", name));
+  }
+
+  @Test
+  void oneThatIsThenRolledBackEndsWithAnError() throws Exception {
+    long hold = cluster.direct.admin().submit(OperationRequest.holdTable(name));
+    var backup =
+        cluster
+            .adminStub()
+            .createBackupOperationCallable()
+            .futureCall(request(NEXT_WEEK).toProto("p", "i"));
+
+    try {
+      String operation = backup.getInitialFuture().get(30, TimeUnit.SECONDS).getName();
+      cluster.direct.admin().cancel(Long.parseLong(operation.replaceFirst(".*/", "")));
+    } finally {
+      cluster.direct.admin().cancel(hold);
+    }
+
+    assertThatThrownBy(backup::get).hasMessageContaining("rolled back");
   }
 
   private CreateBackupRequest request(Instant expiry) {

@@ -6,6 +6,7 @@ import com.google.cloud.bigtable.admin.v2.models.GCRules;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
+import com.google.cloud.bigtable.data.v2.models.Range.TimestampRange;
 import com.google.cloud.bigtable.data.v2.models.ReadModifyWriteRow;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import io.grpc.Metadata;
@@ -55,6 +56,26 @@ class CallersClockTest extends BigtableTestCase {
       client.mutateRow(RowMutation.create(table, "r", set("f", "q", micros, "v")));
     }
     assertThat(read("r")).containsExactly("f:q@" + micros + "=v");
+  }
+
+  @Test
+  void aRangeOfTimeCanBeDeletedUnderALimitOnAge() throws Exception {
+    cluster.admin.modifyFamilies(
+        ModifyColumnFamiliesRequest.of(name)
+            .addFamily("aged", GCRules.GCRULES.maxAge(3, TimeUnit.HOURS)));
+    long now = Instant.now().toEpochMilli() * 1_000;
+    write("r", set("aged", "q", now - 1_000, "old").setCell("aged", "q", now, "kept"));
+    clock.ahead = Duration.ofHours(-2);
+    var settings = clock.settingsFor(cluster.address());
+    settings.stubSettings().mutateRowSettings().setRetryableCodes();
+    var change =
+        set("f", "q", 0, "v").deleteCells("aged", bytes("q"), TimestampRange.create(0L, now));
+
+    try (BigtableDataClient client = BigtableDataClient.create(settings.build())) {
+      client.mutateRow(RowMutation.create(table, "r", change));
+    }
+
+    assertThat(read("r")).containsExactly("aged:q@" + now + "=kept", "f:q@0=v");
   }
 
   private BigtableDataSettings settings() {

@@ -7,6 +7,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.knownbug.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,5 +64,39 @@ class ForeignClientsTest {
     }
 
     assertThat(direct.table("micros").get("q").orElseThrow().text("f", "q")).contains("new");
+  }
+
+  @Test
+  void columnPrefixesMayHoldAnyCharacter() throws Exception {
+    request("prefixes");
+  }
+
+  @Test
+  void keysOnlyKeepsAllVersions() throws Exception {
+    request("keys-only");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected 2, but got 1")
+  void oneFamilysRangeOfTimeLeavesTheOthersIn() throws Exception {
+    request("family-range");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected 0, but got 2")
+  void anEmptyListOfTimestampsPassesNothing() throws Exception {
+    request("no-timestamps");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected true, but got false")
+  void anEmptyValueEqualsAnEmptyOne() throws Exception {
+    request("empty-value");
+  }
+
+  private static void request(String altered) throws Exception {
+    try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
+      client.awaitSuccess();
+    }
   }
 }

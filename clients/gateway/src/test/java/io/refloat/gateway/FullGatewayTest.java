@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.CallMemory;
 import io.refloat.simulation.Simulation;
@@ -84,6 +85,20 @@ class FullGatewayTest {
           assertThat(begin(gateway, set("other")).arrive().status.get().isOk()).isTrue();
           assertThat(begin(gateway, set("more"), "hostile").arrive().status.get().getDescription())
               .isEqualTo(CallMemory.NOT_BEGUN);
+        });
+  }
+
+  @Test
+  void norDoTwoOfThem() {
+    run(
+        (simulation, store, gateway) -> {
+          for (String machine : List.of("one", "two")) {
+            for (int call = 0; call < CALLS; call++) {
+              begin(gateway, set("unread"), machine).arrive().status.get();
+            }
+          }
+
+          assertThat(begin(gateway, set("other")).arrive().status.get()).isEqualTo(Status.OK);
         });
   }
 

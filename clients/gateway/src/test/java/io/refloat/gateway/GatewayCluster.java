@@ -2,6 +2,7 @@ package io.refloat.gateway;
 
 import com.google.cloud.bigtable.admin.v2.BigtableTableAdminClient;
 import com.google.cloud.bigtable.admin.v2.BigtableTableAdminSettings;
+import com.google.cloud.bigtable.admin.v2.stub.BigtableTableAdminStub;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
 import com.google.cloud.bigtable.data.v2.stub.metrics.NoopMetricsProvider;
@@ -54,10 +55,19 @@ final class GatewayCluster implements AutoCloseable {
     local.up(_ -> {});
     direct = own(RefloatClient.connect(local.layout().coordinators(), ClientOptions.DEFAULT));
     clients = local.layout().gateways().stream().map(this::connect).toList();
-    var settings =
-        BigtableTableAdminSettings.newBuilderForEmulator(address().host(), address().port());
-    admin =
-        own(BigtableTableAdminClient.create(settings.setProjectId("p").setInstanceId("i").build()));
+    admin = own(BigtableTableAdminClient.create(adminSettings()));
+  }
+
+  private BigtableTableAdminSettings adminSettings() throws IOException {
+    return BigtableTableAdminSettings.newBuilderForEmulator(address().host(), address().port())
+        .setProjectId("p")
+        .setInstanceId("i")
+        .build();
+  }
+
+  /** The layer beneath {@link #admin}, which shows long-running operations. */
+  BigtableTableAdminStub adminStub() throws IOException {
+    return own(adminSettings().getStubSettings().createStub());
   }
 
   /** For the tests that harm no node. It is removed when this JVM exits. */
@@ -86,8 +96,12 @@ final class GatewayCluster implements AutoCloseable {
 
   /** A new connection, for requests that no client library would make. */
   ManagedChannel channel() {
+    return channelTo(address());
+  }
+
+  ManagedChannel channelTo(Address gateway) {
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(address().host(), address().port())
+        NettyChannelBuilder.forAddress(gateway.host(), gateway.port())
             .usePlaintext()
             .flowControlWindow(64 << 10)
             .build();

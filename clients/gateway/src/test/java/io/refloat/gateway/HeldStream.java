@@ -25,6 +25,7 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   final CompletableFuture<Status> status = new CompletableFuture<>();
 
   final List<Object> responses = new ArrayList<>();
+  final Metadata trailers = new Metadata();
 
   private final ServerStreamTracer tracer;
   private final Context context;
@@ -144,6 +145,7 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
 
   @Override
   public void close(Status given, Metadata trailers) {
+    this.trailers.merge(trailers);
     status.complete(given);
   }
 

@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.FeatureFlags;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,66 @@ class HeldUpAttemptTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 18})
+  void aClockThatIsBehindByLessThanTheTimeoutCostsOneRepeat(int seconds) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.secondsAhead = -seconds;
+
+          for (int i = 0; i < 3; i++) {
+            simulation.driver().sleep(ofMinutes(1));
+            caller.deliver("prompt", caller.beginAttempt());
+            if (caller.store.applied.size() == i) {
+              Metadata repeat = caller.beginAttempt();
+              repeat.merge(caller.trailers);
+              caller.deliver("repeated", repeat);
+            }
+          }
+
+          assertThat(caller.store.timeoutsMillis).allMatch(it -> it > 10_000);
+          assertThat(caller.store.timeoutsMillis.subList(1, 3)).allMatch(it -> it > 19_000);
+          assertThat(caller.store.applied).hasSize(3).containsOnlyOnce("repeated");
+        });
+  }
+
+  @Test
+  void ifItsCallerMakesNoRetriesItIsAskedOnlyOnce() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          caller.secondsAhead = -18;
+
+          for (String value : List.of("first", "second", "third")) {
+            simulation.driver().sleep(ofMinutes(1));
+            caller.deliver(value, caller.beginAttempt());
+          }
+
+          assertThat(caller.store.applied).endsWith("second", "third");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void serversHearOfACallersClockOnlyOnceAllOfThemUnderstandThat(int version) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var caller = new Caller(simulation);
+          var _ =
+              caller.store.nodeOf("gateway").network().version().learn(new ClusterVersion(version));
+          Metadata attempt = caller.beginAttempt();
+          simulation.driver().sleep(ofSeconds(3));
+
+          caller.deliver("slow", attempt);
+
+          assertThat(caller.store.aheadMicros.getFirst() != 0).isEqualTo(version == 7);
+        });
+  }
+
   /** One that returns them proves itself at once, as CallersClockTest shows. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -160,6 +222,7 @@ class HeldUpAttemptTest {
     long secondsAhead;
     boolean knowsCookies = true;
     boolean behindProxy;
+    Metadata trailers = new Metadata();
     private CompletableFuture<Boolean> pingAnswer = new CompletableFuture<>();
     private final Map<Metadata, Long> beganNanos = new HashMap<>();
 
@@ -200,6 +263,7 @@ class HeldUpAttemptTest {
       } else {
         pingAnswer.complete(true);
         stream.status.get();
+        trailers = stream.trailers;
       }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.RowRange;
+import com.google.bigtable.v2.RowSet;
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -52,6 +54,15 @@ class LibraryQuirksTest extends BigtableTestCase {
         () -> putAsHBase("r", Long.MAX_VALUE / 1_000 * 1_000, "v"));
   }
 
+  @Test
+  void soIsAFilterThatItSendsForTwoDifferentRequests() {
+    Filter keys =
+        FILTERS.chain().filter(FILTERS.limit().cellsPerColumn(1)).filter(FILTERS.value().strip());
+
+    assertFails(Status.Code.INVALID_ARGUMENT, "KeyOnlyFilter", () -> progressOfAScan(HBASE, keys));
+    progressOfAScan(HBASE, FILTERS.value().strip());
+  }
+
   /** Node's client decodes them. */
   @Test
   void amongKeysOfTextEveryKeyOfProgressIsText() {
@@ -68,6 +79,7 @@ class LibraryQuirksTest extends BigtableTestCase {
     var request =
         ReadRowsRequest.newBuilder()
             .setTableName(GatewayCluster.resource(name))
+            .setRows(RowSet.newBuilder().addRowRanges(RowRange.getDefaultInstance()))
             .setFilter(filter.toProto())
             .build();
     var keys = new ArrayList<ByteString>();

@@ -19,6 +19,7 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.simulation.Simulation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Calls that take many round trips to the store. */
@@ -111,12 +112,41 @@ class LongCallsTest {
         });
   }
 
+  @Test
+  void soAreEntriesThatMustEachReadTheirRow() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var store = new SimulatedGateways(simulation);
+          var ranged = Mutation.newBuilder();
+          ranged
+              .getDeleteFromColumnBuilder()
+              .setFamilyName("f")
+              .getTimeRangeBuilder()
+              .setEndTimestampMicros(5);
+
+          List<Status.Code> outcomes = outcomes(store, ranged.build(), entry -> "row" + entry);
+
+          assertThat(outcomes.subList(0, store.applied.size())).containsOnly(Status.Code.OK);
+          assertThat(outcomes.subList(store.applied.size(), 2_000))
+              .containsOnly(Status.Code.UNAVAILABLE);
+        });
+  }
+
   private static List<Status.Code> outcomesForOneRow(SimulatedGateways store, Mutation each)
       throws Exception {
+    return outcomes(store, each, _ -> "row");
+  }
+
+  private static List<Status.Code> outcomes(
+      SimulatedGateways store, Mutation each, IntFunction<String> rows) throws Exception {
     CallDispatcher gateway = store.add("gateway", MEMORY_BYTES);
     var batch = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource("t"));
     for (int i = 0; i < 2_000; i++) {
-      batch.addEntriesBuilder().setRowKey(ByteString.copyFromUtf8("row")).addMutations(each);
+      batch
+          .addEntriesBuilder()
+          .setRowKey(ByteString.copyFromUtf8(rows.apply(i)))
+          .addMutations(each);
     }
     var headers = new Metadata();
     headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "200m");

@@ -1,8 +1,10 @@
 package io.refloat.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
@@ -12,11 +14,14 @@ import io.grpc.stub.MetadataUtils;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a read began with is dropped and made again. No client resumes a read after NOT_FOUND. */
@@ -81,16 +86,64 @@ class NamesakeTest extends BigtableTestCase {
     assertThat(admin.table(name).families()).extracting(Family::name).contains("f");
   }
 
-  /** Returns the first call's cookies, as Google's Java client does. */
+  @Test
+  void norDoEntriesOfABatchThatAreTriedAgain() {
+    var batch = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
+    batch.addEntriesBuilder().setRowKey(bytes("r")).addMutations(SimulatedGateways.set("v"));
+    Runnable retry = repetitionOf(stub -> stub.mutateRows(batch.build()).forEachRemaining(_ -> {}));
+    cluster.admin.deleteTable(name);
+    cluster.admin.createTable(CreateTableRequest.of(name).addFamily("f"));
+
+    retry.run();
+
+    assertThat(read("r")).isEmpty();
+  }
+
+  /** Node's client resumes in this way. */
+  @Test
+  @KnownBug(id = "CL20", failsWith = "a failure with")
+  void norDoesAReadThatIsResumedWithoutCookies() {
+    write("a", set("f", "q", 0, "old"));
+    var request = ReadRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
+    var stub = BigtableGrpc.newBlockingStub(cluster.channel());
+    stub.readRows(request.build()).forEachRemaining(_ -> {});
+    cluster.admin.deleteTable(name);
+    cluster.admin.createTable(CreateTableRequest.of(name).addFamily("f"));
+    write("b", set("f", "q", 0, "new"));
+
+    request.getRowsBuilder().addRowRangesBuilder().setStartKeyOpen(bytes("a"));
+
+    assertFails(Status.Code.NOT_FOUND, name, () -> stub.readRows(request.build()).hasNext());
+  }
+
+  @Test
+  void thoseWhoLoseARaceToCreateATableAreToldThatItExists() {
+    var request = CreateTableRequest.of(name + "-raced").addFamily("f");
+    var calls =
+        IntStream.range(0, 16).mapToObj(_ -> cluster.admin.createTableAsync(request)).toList();
+
+    assertThat(
+            calls.stream()
+                .map(call -> catchThrowable(call::get))
+                .filter(Objects::nonNull)
+                .map(it -> Status.fromThrowable(it).getCode()))
+        .hasSize(15)
+        .containsOnly(Status.Code.ALREADY_EXISTS);
+  }
+
   private Runnable resumptionOfARead() {
     write("r", set("f", "q", 0, "v"));
     var request = ReadRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name)).build();
+    return repetitionOf(stub -> stub.readRows(request).forEachRemaining(_ -> {}));
+  }
+
+  /** Returns the first call's cookies, as Google's Java client does. */
+  private Runnable repetitionOf(Consumer<BigtableGrpc.BigtableBlockingStub> call) {
     var stub = BigtableGrpc.newBlockingStub(cluster.channel());
     var headers = new AtomicReference<>(new Metadata());
-    stub.withInterceptors(
-            MetadataUtils.newCaptureMetadataInterceptor(headers, new AtomicReference<>()))
-        .readRows(request)
-        .forEachRemaining(_ -> {});
+    call.accept(
+        stub.withInterceptors(
+            MetadataUtils.newCaptureMetadataInterceptor(headers, new AtomicReference<>())));
     Metadata got = Objects.requireNonNull(headers.get());
     var cookies = new Metadata();
     got.keys().stream()
@@ -100,9 +153,7 @@ class NamesakeTest extends BigtableTestCase {
                 cookies.merge(got, Set.of(Metadata.Key.of(key, Metadata.ASCII_STRING_MARSHALLER))));
     Runnable resume =
         () ->
-            stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(cookies))
-                .readRows(request)
-                .forEachRemaining(_ -> {});
+            call.accept(stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(cookies)));
     resume.run();
     return resume;
   }

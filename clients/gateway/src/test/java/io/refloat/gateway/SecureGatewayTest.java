@@ -27,6 +27,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.ClientCalls;
+import io.refloat.gateway.admin.BackupHandlers;
 import io.refloat.localcluster.Jvm;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.security.AccessRole;
@@ -57,6 +58,7 @@ class SecureGatewayTest {
           Map.entry(BigtableGrpc.getReadModifyWriteRowMethod(), AccessRole.READ_WRITE),
           Map.entry(BigtableTableAdminGrpc.getGetBackupMethod(), AccessRole.MONITOR),
           Map.entry(BigtableTableAdminGrpc.getListBackupsMethod(), AccessRole.MONITOR),
+          Map.entry(BackupHandlers.GET_OPERATION, AccessRole.MONITOR),
           Map.entry(BigtableTableAdminGrpc.getCreateBackupMethod(), AccessRole.ADMIN),
           Map.entry(BigtableTableAdminGrpc.getUpdateBackupMethod(), AccessRole.ADMIN),
           Map.entry(BigtableTableAdminGrpc.getDeleteBackupMethod(), AccessRole.ADMIN),

@@ -42,6 +42,7 @@ import io.refloat.protocol.table.TableSchema;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,9 @@ final class SimulatedGateways {
   final List<String> applied = new ArrayList<>();
 
   int mutationsApplied;
+
+  /** For each change that has arrived, how far its caller's clock was said to be ahead. */
+  final List<Long> aheadMicros = new ArrayList<>();
 
   /** The changes that the store refuses, as one does whose log has failed. */
   Predicate<String> refuses = _ -> false;
@@ -96,9 +100,12 @@ final class SimulatedGateways {
                 it -> it.getKnownVersion() < 1 ? completedFuture(map()) : new CompletableFuture<>())
             .add(
                 DataGrpc.getReadMethod(),
-                _ ->
+                it ->
                     completedFuture(
-                        ReadReply.newBuilder().addResults(Got.getDefaultInstance()).build()))
+                        ReadReply.newBuilder()
+                            .addAllResults(
+                                Collections.nCopies(it.getGetsCount(), Got.getDefaultInstance()))
+                            .build()))
             .add(DataGrpc.getScanMethod(), it -> completedFuture(scans.apply(it)))
             .add(DataGrpc.getWriteMethod(), it -> completedFuture(write(it.getChangesList())));
     simulation.node(STORE.host()).network().listen(STORE, routes);
@@ -110,7 +117,7 @@ final class SimulatedGateways {
     var names = new ResourceNames(Optional.empty());
     var writes = new WriteHandlers(client, names, node.network().version(), node);
     var tables = new TableAdminHandlers(client.admin(), names, node.network().version());
-    var calls = new CallDispatcher(client, memoryBytes, node);
+    var calls = new CallDispatcher(client, memoryBytes, node.network().version(), node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
     calls.addStreaming(
@@ -174,6 +181,7 @@ final class SimulatedGateways {
   private WriteReply write(List<Change> changes) {
     var reply = WriteReply.newBuilder();
     for (Change change : changes) {
+      aheadMicros.add(change.getAuthorAheadMicros());
       timeoutsMillis.add(change.getTimeoutMillis());
       var first = change.getMutations(0);
       String what = first.hasPut() ? first.getPut().getValue().toStringUtf8() : "delete";

@@ -88,7 +88,6 @@ class UnsupportedTest extends BigtableTestCase {
     assertRefused("authorized_view_name", "ReadRows", "authorized_view_name: 'v'");
     assertRefused("materialized_view_name", "SampleRowKeys", "materialized_view_name: 'v'");
     assertRefused("add_to_cell", "MutateRow", row + " mutations { add_to_cell {} }");
-    assertRefused("idempotency", "MutateRow", row + " idempotency { token: 't' }");
     assertRefused(
         "merge_to_cell",
         "MutateRows",

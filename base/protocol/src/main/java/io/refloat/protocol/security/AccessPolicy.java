@@ -55,6 +55,7 @@ public final class AccessPolicy {
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies", ADMIN),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/GetBackup", MONITOR),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/ListBackups", MONITOR),
+          entry("google.longrunning.Operations/GetOperation", MONITOR),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/CreateBackup", ADMIN),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/UpdateBackup", ADMIN),
           entry("google.bigtable.admin.v2.BigtableTableAdmin/DeleteBackup", ADMIN),

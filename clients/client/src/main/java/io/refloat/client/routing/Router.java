@@ -358,6 +358,12 @@ public final class Router implements AutoCloseable {
         && change.getAuthorAheadMicros() < 0) {
       return Reason.AUTHOR_BEHIND;
     }
+    // Another client may have sent it, so it cannot be stamped anew.
+    if (refusal.getReason() == Refusal.Reason.FORGOTTEN
+        && request.body instanceof Change change
+        && change.getSharedId().getStamp() != 0) {
+      return Reason.FORGOTTEN;
+    }
     return refusal.getNoSuchFamily()
         ? Reason.NO_SUCH_FAMILY
         : FINAL_REFUSALS.get(refusal.getReason());

@@ -19,12 +19,15 @@ import com.google.bigtable.admin.v2.RestoreTableMetadata;
 import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
+import com.google.longrunning.GetOperationRequest;
 import com.google.longrunning.Operation;
 import com.google.protobuf.Any;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
 import io.refloat.client.Admin;
 import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
@@ -33,6 +36,7 @@ import io.refloat.environment.Environment;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.calls.ResourceNames.BackupName;
+import io.refloat.protocol.admin.Operation.State;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import io.refloat.protocol.admin.SnapshotSummary;
 import java.time.Duration;
@@ -43,13 +47,26 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Bigtable's backups. They lie in the cluster that made them, so here each is the operator's
- * snapshot of the same name. A long-running operation is answered when it is done, so nobody need
- * poll it.
+ * snapshot of the same name. A restore is answered when it is done. A backup may wait for hours
+ * behind other operations, and is then polled.
  */
 public final class BackupHandlers {
+  /** Bigtable's jars have its messages, but not its service. */
+  public static final MethodDescriptor<GetOperationRequest, Operation> GET_OPERATION =
+      MethodDescriptor.newBuilder(
+              ProtoUtils.marshaller(GetOperationRequest.getDefaultInstance()),
+              ProtoUtils.marshaller(Operation.getDefaultInstance()))
+          .setType(MethodDescriptor.MethodType.UNARY)
+          .setFullMethodName("google.longrunning.Operations/GetOperation")
+          .build();
+
+  private static final Pattern OPERATION =
+      Pattern.compile("operations/(.+)/operations/(\\d{1,18})");
   private static final int MAX_PER_PAGE = 1_000;
   private static final long LAST_SECOND = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
@@ -73,7 +90,46 @@ public final class BackupHandlers {
     if (wanted.getBackupType() == Backup.BackupType.HOT) {
       throw unimplemented("a hot backup");
     }
-    long id = tables.run(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call);
+    return progressOf(
+        name,
+        tables.start(OperationRequest.createSnapshot(table, name.id(), expiryOf(wanted)), call));
+  }
+
+  /** Its name says all that is needed, so any gateway can answer. */
+  public Operation poll(GetOperationRequest request, GatewayCall call) {
+    Matcher parts = OPERATION.matcher(request.getName());
+    if (!parts.matches()) {
+      throw invalid("only the operation that creates a backup can be polled");
+    }
+    BackupName name = names.backup(parts.group(1));
+    var taking = admin.operation(Long.parseLong(parts.group(2)));
+    if (!taking.getKind().equals("create_snapshot")) {
+      throw failure(Status.NOT_FOUND, "there is no operation '" + request.getName() + "'");
+    }
+    return progressOf(name, taking);
+  }
+
+  private Operation progressOf(BackupName name, io.refloat.protocol.admin.Operation taking) {
+    long id = taking.getId();
+    if (taking.getState() == State.COMPLETED) {
+      return taken(name, id);
+    }
+    var operation =
+        named(
+            name.resource(),
+            id,
+            CreateBackupMetadata.newBuilder().setName(name.resource()).build());
+    if (taking.getState() == State.ROLLED_BACK) {
+      operation
+          .setDone(true)
+          .getErrorBuilder()
+          .setCode(Status.Code.ABORTED.value())
+          .setMessage("it was rolled back: " + taking.getReason());
+    }
+    return operation.build();
+  }
+
+  private Operation taken(BackupName name, long id) {
     Backup made = lookUp(name);
     var metadata =
         CreateBackupMetadata.newBuilder()
@@ -239,11 +295,12 @@ public final class BackupHandlers {
   }
 
   private static Operation done(String resource, long id, Message metadata, Message response) {
+    return named(resource, id, metadata).setDone(true).setResponse(Any.pack(response)).build();
+  }
+
+  private static Operation.Builder named(String resource, long id, Message metadata) {
     return Operation.newBuilder()
         .setName("operations/" + resource + "/operations/" + id)
-        .setDone(true)
-        .setMetadata(Any.pack(metadata))
-        .setResponse(Any.pack(response))
-        .build();
+        .setMetadata(Any.pack(metadata));
   }
 }

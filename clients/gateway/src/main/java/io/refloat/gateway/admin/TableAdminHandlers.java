@@ -1,5 +1,6 @@
 package io.refloat.gateway.admin;
 
+import static io.refloat.gateway.calls.CallStatuses.failure;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
 import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 
@@ -14,6 +15,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.grpc.Status;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
@@ -23,6 +25,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
@@ -72,7 +75,16 @@ public final class TableAdminHandlers {
             .filter(key -> !key.isEmpty())
             .distinct()
             .toList();
-    run(OperationRequest.createTable(table, families, splits, granularity), call);
+    try {
+      run(OperationRequest.createTable(table, families, splits, granularity), call);
+    } catch (RefloatException e) {
+      // Creations that arrive together are all accepted, and all but one rolled back.
+      if (e.code() == RefloatException.Code.ROLLED_BACK
+          && inTurn(call, () -> admin.tables().stream().anyMatch(it -> it.name().equals(table)))) {
+        throw failure(Status.ALREADY_EXISTS, "table '" + table + "' already exists");
+      }
+      throw e;
+    }
     return describe(resource, families, granularity);
   }
 
@@ -167,7 +179,24 @@ public final class TableAdminHandlers {
                     Duration.ofMillis(Math.clamp(left.toMillis(), 1, LONGEST_DEADLINE.toMillis())))
             .map(operation::withDeadline)
             .orElse(operation);
-    return admin.run(timed.withSubmitter(call.caller().orElse("gateway")), call.end()).getId();
+    return admin.run(timed.withSubmitter(submitterOf(call)), call.end()).getId();
+  }
+
+  /**
+   * For what the API only starts. Unless it completes in a moment, it is returned unfinished, and
+   * goes on.
+   */
+  Operation start(OperationRequest operation, GatewayCall call) {
+    call.beginChange();
+    Duration wait = call.timeLeft().orElse(LONGEST_DEADLINE).abs().dividedBy(2);
+    return admin.start(
+        operation.withDeadline(LONGEST_DEADLINE).withSubmitter(submitterOf(call)),
+        call.end(),
+        wait);
+  }
+
+  private static String submitterOf(GatewayCall call) {
+    return call.caller().orElse("gateway");
   }
 
   private TableInfo lookUp(String table, GatewayCall call) {

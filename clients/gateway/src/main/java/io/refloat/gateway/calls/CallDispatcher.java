@@ -11,8 +11,10 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.refloat.client.RefloatClient;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.VersionGate;
 import io.refloat.protocol.ClientClockService;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -35,6 +37,7 @@ public final class CallDispatcher {
   private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
   private final RefloatClient client;
   private final CallMemory memory;
+  private final VersionGate version;
   private final LateAttempts lateAttempts;
   private final Environment environment;
 
@@ -43,7 +46,9 @@ public final class CallDispatcher {
     void handle(Q request, GatewayCall call, Consumer<R> responses);
   }
 
-  public CallDispatcher(RefloatClient client, long memoryBytes, Environment environment) {
+  public CallDispatcher(
+      RefloatClient client, long memoryBytes, VersionGate version, Environment environment) {
+    this.version = version;
     this.client = client;
     this.memory = new CallMemory(memoryBytes, environment);
     this.lateAttempts = new LateAttempts(environment);
@@ -68,7 +73,9 @@ public final class CallDispatcher {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
               showClock(headers, stream.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
               if (WRITES.contains(endpoint.name)) {
-                call.compareClocks(headers);
+                if (mayTellOfClocks()) {
+                  call.compareClocks(headers);
+                }
                 call.countDelay(lateAttempts, headers, stream.getAttributes());
               }
               call.finishAtDeadline();
@@ -76,6 +83,11 @@ public final class CallDispatcher {
               stream.request(2);
               return new RequestListener(endpoint, call);
             });
+  }
+
+  /** Older servers refuse such a write. In doubt that is better than one that expires early. */
+  private boolean mayTellOfClocks() {
+    return version.active().isEmpty() || version.allows(ClusterVersion.V7);
   }
 
   /** By host for short-lived callers, and by connection for those that share an address. */

@@ -18,8 +18,8 @@ import java.util.TreeSet;
  * Bounds what all calls hold together. Nobody waits for memory, since a row's size is known only
  * once it has arrived. When there is no room, calls that have been stalled for too long are
  * evicted, so that callers who do not read cannot keep others out. If there is none, the call that
- * asks is refused. One caller's calls leave a part to other callers, since an answer to a write is
- * not evicted for a long while.
+ * asks is refused. Each caller leaves a part of what the others have left, since an answer to a
+ * write is not evicted for a long while.
  */
 public final class CallMemory {
   /** What a call is told, with {@code UNAVAILABLE}, if it is certain to have had no effect. */
@@ -129,7 +129,9 @@ public final class CallMemory {
     /** One call may need nearly all, and a few small ones beside it must not rule that out. */
     private boolean wouldCrowdOutOthers(long more, long mostUsed) {
       long ofCaller = bytesByCaller.getOrDefault(caller, 0L);
-      return ofCaller + more > mostUsed - limitBytes / 4 && ofCaller - bytes > limitBytes / 8;
+      long ofOthers = usedBytes - ofCaller;
+      long room = limitBytes - ofOthers;
+      return usedBytes + more > mostUsed - room / 4 && ofCaller - bytes > room / 8;
     }
 
     Reservation reserve() {
@@ -242,6 +244,12 @@ public final class CallMemory {
         }
         setTo(bytes + more);
         return true;
+      }
+    }
+
+    public void release(long fewer) {
+      synchronized (CallMemory.this) {
+        setTo(bytes - fewer);
       }
     }
 

@@ -25,6 +25,10 @@ final class CallerClock {
   private long offsetMicros;
   private OptionalLong lateSinceNanos = OptionalLong.empty();
 
+  private OptionalLong laggingSinceNanos = OptionalLong.empty();
+  private boolean wasAsked;
+  private boolean hasComeAgain;
+
   private CallerClock(Environment environment) {
     this.environment = environment;
     connectedNanos = environment.nanos();
@@ -58,12 +62,38 @@ final class CallerClock {
    * The same for a caller that will show by a ping that it still waits. An attempt that seems older
    * than its connection then tells only that the clock is behind.
    */
-  synchronized Duration likelyDelayOf(long beganMicros, long arrivedNanos) {
+  synchronized Duration likelyDelayOf(
+      long beganMicros, long arrivedNanos, OptionalLong sentAfterNanos) {
     long difference = micros(arrivedNanos) - beganMicros;
     if (difference - offsetMicros > micros(arrivedNanos - connectedNanos)) {
       offsetMicros = difference;
     }
-    return delayOf(beganMicros, arrivedNanos, OptionalLong.empty());
+    return delayOf(beganMicros, arrivedNanos, sentAfterNanos);
+  }
+
+  /**
+   * Whether to ask for proof, rather than take this delay off an attempt that has time left. That
+   * is worth a repeat if the delay is most of the timeout, or lasts. A caller that makes no retries
+   * sees the question as an error, and so gets it once.
+   */
+  synchronized boolean asksForProof(Duration delay, Duration timeout) {
+    if (delay.compareTo(Timeouts.DEFAULT.clockSkew()) <= 0) {
+      laggingSinceNanos = OptionalLong.empty();
+      return false;
+    }
+    long since = laggingSinceNanos.orElse(environment.nanos());
+    laggingSinceNanos = OptionalLong.of(since);
+    boolean asks =
+        (hasComeAgain || !wasAsked)
+            && (delay.compareTo(timeout.dividedBy(2)) > 0
+                || environment.since(since).compareTo(Timeouts.DEFAULT.call()) > 0);
+    wasAsked |= asks;
+    return asks;
+  }
+
+  /** Its caller has returned a cookie, perhaps on another connection. */
+  synchronized void noteCameAgain() {
+    hasComeAgain = true;
   }
 
   synchronized void noteOnTime() {

@@ -182,7 +182,10 @@ public final class GatewayCall {
     return known;
   }
 
-  /** Pins a read to what the attempt that it resumes has read, and tells the next attempt. */
+  /**
+   * Pins a call to the table and families of the attempt that it resumes, and tells the next
+   * attempt.
+   */
   public Table pinAcrossAttempts(Table table) {
     return pinCookie.pin(table);
   }

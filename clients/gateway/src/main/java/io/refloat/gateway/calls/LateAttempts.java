@@ -1,6 +1,8 @@
 package io.refloat.gateway.calls;
 
 import com.google.bigtable.v2.FeatureFlags;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -41,6 +44,10 @@ final class LateAttempts {
   /** Clients return any trailer with this prefix. The rest tells this gateway's from others'. */
   private final Metadata.Key<String> cookie;
 
+  /** The connections that were lately given cookies, by their values. */
+  private final Cache<Long, CallerClock> asked =
+      CacheBuilder.newBuilder().maximumSize(1_024).build();
+
   LateAttempts(Environment environment) {
     this.environment = environment;
     cookie = key("x-goog-cbt-cookie-" + Long.toHexString(environment.secureRandom().nextLong()));
@@ -53,15 +60,22 @@ final class LateAttempts {
       return timeout;
     }
     CallerClock clock = Objects.requireNonNull(connection.get(CallerClock.OF_CONNECTION));
+    OptionalLong proof = number(headers, cookie);
+    proof.ifPresent(
+        nanos ->
+            Optional.ofNullable(asked.getIfPresent(nanos)).ifPresent(CallerClock::noteCameAgain));
     if (OF_PROXIES.stream().noneMatch(headers::containsKey)) {
-      Duration left = timeout.minus(clock.likelyDelayOf(began, arrivedNanos));
+      Duration likely = clock.likelyDelayOf(began, arrivedNanos, proof);
       // With no time left the ping proves too little: a proxy that adds no header may answer it.
-      if (left.isPositive()) {
+      if (likely.compareTo(timeout) < 0) {
+        if (clock.asksForProof(likely, timeout) && proof.isEmpty()) {
+          throw comeAgain(clock);
+        }
         clock.noteOnTime();
-        return left;
+        return timeout.minus(likely);
       }
     }
-    Duration delay = clock.delayOf(began, arrivedNanos, number(headers, cookie));
+    Duration delay = clock.delayOf(began, arrivedNanos, proof);
     if (delay.compareTo(timeout.dividedBy(2)) <= 0) {
       clock.noteOnTime();
       return timeout.minus(delay);
@@ -69,7 +83,7 @@ final class LateAttempts {
     if (!returnsCookies(headers)) {
       clock.noteLateWithoutProof(delay);
     }
-    throw comeAgain();
+    throw comeAgain(clock);
   }
 
   /** When the attempt began by its caller's wall clock, or a negative number if it does not say. */
@@ -79,7 +93,7 @@ final class LateAttempts {
   }
 
   /** With RetryInfo, clients also repeat what they otherwise never would, such as an increment. */
-  private StatusRuntimeException comeAgain() {
+  private StatusRuntimeException comeAgain(CallerClock clock) {
     var retry = RetryInfo.newBuilder();
     retry.getRetryDelayBuilder().setNanos(1_000_000);
     var status =
@@ -88,7 +102,9 @@ final class LateAttempts {
             .setMessage(WHY)
             .addDetails(Any.pack(retry.build()));
     var trailers = new Metadata();
-    trailers.put(cookie, Long.toString(environment.nanos()));
+    long now = environment.nanos();
+    asked.put(now, clock);
+    trailers.put(cookie, Long.toString(now));
     return StatusProto.toStatusRuntimeException(status.build(), trailers);
   }
 

@@ -10,8 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a read's table and families to the call that resumes it, at any gateway. Clients that
- * know routing cookies return such headers with each later attempt of the same read.
+ * Carries a call's table and families to the call that resumes it, at any gateway. Clients that
+ * know routing cookies return such headers with each later attempt of the same read or batch.
  */
 final class PinCookie {
   private static final Metadata.Key<String> TABLE = key("table");

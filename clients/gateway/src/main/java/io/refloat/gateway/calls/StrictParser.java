@@ -31,9 +31,10 @@ final class StrictParser {
       """
       ReadRowsRequest table_name app_profile_id rows filter rows_limit request_stats_view reversed
       SampleRowKeysRequest table_name app_profile_id
-      MutateRowRequest table_name app_profile_id row_key mutations
+      MutateRowRequest table_name app_profile_id row_key mutations idempotency
       MutateRowsRequest table_name app_profile_id entries
-      Entry row_key mutations
+      Entry row_key mutations idempotency
+      Idempotency token start_time
       CheckAndMutateRowRequest table_name app_profile_id row_key predicate_filter
       CheckAndMutateRowRequest true_mutations false_mutations
       ReadModifyWriteRowRequest table_name app_profile_id row_key rules
@@ -77,6 +78,7 @@ final class StrictParser {
       Backup name source_table expire_time start_time end_time size_bytes state backup_type
       Timestamp seconds nanos
       GetBackupRequest name
+      GetOperationRequest name
       ListBackupsRequest parent page_size page_token
       UpdateBackupRequest backup update_mask
       DeleteBackupRequest name

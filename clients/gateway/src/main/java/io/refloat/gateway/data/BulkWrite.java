@@ -1,5 +1,6 @@
 package io.refloat.gateway.data;
 
+import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.common.collect.Lists;
@@ -18,10 +19,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +39,7 @@ final class BulkWrite {
   private static final int TRANSACTIONS_AT_ONCE = 8;
   private static final int ENTRIES_PER_RESPONSE = 1_000;
 
-  /** No round but the first begins in this last part of the caller's time. */
+  /** No later round, and no read of a row, begins in this last part of the caller's time. */
   private static final int PART_KEPT_FOR_THE_ANSWER = 8;
 
   private static final Status OUT_OF_TIME =
@@ -46,15 +49,26 @@ final class BulkWrite {
   private final Status[] outcomes;
   private final List<RowEntries> rows = new ArrayList<>();
   private final GatewayCall call;
+  private final Duration keptForTheAnswer;
 
-  BulkWrite(List<MutateRowsRequest.Entry> entries, GatewayCall call) {
+  BulkWrite(
+      List<MutateRowsRequest.Entry> entries,
+      Function<Idempotency, Optional<IdempotencyToken>> tokens,
+      GatewayCall call) {
     this.call = call;
+    this.keptForTheAnswer =
+        call.timeLeft().orElse(Duration.ZERO).dividedBy(PART_KEPT_FOR_THE_ANSWER);
     this.outcomes = new Status[entries.size()];
     Map<ByteString, List<RowEntries.Entry>> byRow = LinkedHashMap.newLinkedHashMap(entries.size());
     for (int index = 0; index < entries.size(); index++) {
       MutateRowsRequest.Entry entry = entries.get(index);
       try {
-        var own = RowMutations.atLeastOne(entry.getRowKey(), entry.getMutationsList(), call);
+        var own =
+            RowMutations.atLeastOne(
+                entry.getRowKey(),
+                entry.getMutationsList(),
+                tokens.apply(entry.getIdempotency()),
+                call);
         byRow
             .computeIfAbsent(own.row(), _ -> new ArrayList<>(1))
             .add(
@@ -75,12 +89,15 @@ final class BulkWrite {
    * whose deadline passed would send all entries again, so the last are turned down before that.
    */
   void apply(Table table, Consumer<RowMutations> alone, Environment environment) {
-    Duration kept = call.timeLeft().orElse(Duration.ZERO).dividedBy(PART_KEPT_FOR_THE_ANSWER);
     do {
       round(table, alone, environment);
       rows.removeIf(RowEntries::isDone);
-    } while (!rows.isEmpty() && call.timeLeft().filter(left -> left.compareTo(kept) < 0).isEmpty());
+    } while (!rows.isEmpty() && hasTime());
     rows.forEach(row -> row.giveUp(OUT_OF_TIME));
+  }
+
+  private boolean hasTime() {
+    return call.timeLeft().filter(left -> left.compareTo(keptForTheAnswer) < 0).isEmpty();
   }
 
   private void round(Table table, Consumer<RowMutations> alone, Environment environment) {
@@ -107,11 +124,11 @@ final class BulkWrite {
     }
   }
 
-  private static void applyAlone(
+  private void applyAlone(
       Queue<RowEntries> rows, Consumer<RowMutations> alone, Environment environment) {
     Runnable work =
         () -> {
-          for (RowEntries row = rows.poll(); row != null; row = rows.poll()) {
+          for (RowEntries row = rows.poll(); row != null && hasTime(); row = rows.poll()) {
             RowMutations next = row.next();
             row.ended(outcomeOf(() -> alone.accept(next)));
           }

@@ -11,7 +11,6 @@ import com.google.bigtable.v2.TimestampRange;
 import com.google.bigtable.v2.ValueRange;
 import io.grpc.Status;
 import io.refloat.gateway.calls.ClientLibrary;
-import java.util.List;
 
 /**
  * Refuses the requests that {@code bigtable-hbase} may have made out of another scan than they
@@ -30,7 +29,6 @@ final class HBaseScans {
       throw refusal(
           library, "the scan's range of rows is empty, which bigtable-hbase sends as every row");
     }
-    check(request.getFilter(), library);
     if (library == ClientLibrary.HBASE_THAT_DROPS_REVERSAL && rows.getRowRangesCount() > 0) {
       throw failure(
           Status.FAILED_PRECONDITION,
@@ -40,10 +38,28 @@ final class HBaseScans {
     }
   }
 
-  static void check(RowFilter filter, ClientLibrary library) {
+  /** The filter as the library's caller meant it. Throws if that cannot be told. */
+  static RowFilter asMeant(RowFilter filter, ClientLibrary library) {
     if (!library.mayBeHBase()) {
-      return;
+      return filter;
     }
+    check(filter, library);
+    if (library == ClientLibrary.UNKNOWN) {
+      if (!HBaseFilterRepair.ofPrefixes(filter).equals(filter)) {
+        throw refusal(
+            library, "bigtable-hbase adds an @ before each @, { and } of a column prefix");
+      }
+      return filter;
+    }
+    if (filter.equals(HBaseFilterRepair.KEY_ONLY)) {
+      throw refusal(
+          library,
+          "bigtable-hbase sends a lone KeyOnlyFilter on all versions as it sends the newest without values. Name the families");
+    }
+    return HBaseFilterRepair.ofKeyOnly(HBaseFilterRepair.ofPrefixes(filter));
+  }
+
+  private static void check(RowFilter filter, ClientLibrary library) {
     if (filter.hasTimestampRangeFilter()
         && filter.getTimestampRangeFilter().equals(TimestampRange.getDefaultInstance())) {
       throw refusal(
@@ -56,18 +72,7 @@ final class HBaseScans {
           library,
           "bigtable-hbase sends a comparison of order with an empty value or qualifier as one that everything passes. Use EQUAL, or compare with a single zero byte");
     }
-    partsOf(filter).forEach(part -> check(part, library));
-  }
-
-  private static List<RowFilter> partsOf(RowFilter filter) {
-    if (filter.hasCondition()) {
-      RowFilter.Condition condition = filter.getCondition();
-      return List.of(
-          condition.getPredicateFilter(), condition.getTrueFilter(), condition.getFalseFilter());
-    }
-    return filter.hasChain()
-        ? filter.getChain().getFiltersList()
-        : filter.getInterleave().getFiltersList();
+    HBaseFilterRepair.partsOf(filter.toBuilder()).forEach(part -> check(part.build(), library));
   }
 
   private static boolean hasNoBound(ValueRange range) {

@@ -62,7 +62,9 @@ public final class ReadHandlers {
     long limit = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
     try (var meter = new CallFilterMeter(call)) {
       ServerFilters servers = ServerFilters.at(version);
-      var filter = new CompiledFilter(request.getFilter(), servers, meter);
+      var filter =
+          new CompiledFilter(
+              HBaseScans.asMeant(request.getFilter(), call.library()), servers, meter);
       List<RowSpan> spans = RowSpan.allOf(request.getRows(), servers);
       new RowStream(table, spans, request.getReversed(), filter, limit, call, new ChunkWriter(out))
           .run();

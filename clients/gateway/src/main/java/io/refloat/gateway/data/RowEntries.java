@@ -47,6 +47,8 @@ final class RowEntries {
       mutations += entry.mutationCount;
       bytes += entry.bytes;
       if (groups.isEmpty()
+          || entry.mutations.hasToken()
+          || groups.getLast().getFirst().mutations.hasToken()
           || mutations > MAX_JOINED_MUTATIONS
           || bytes > MAX_JOINED_BYTES
           || !entry.mutations.canJoinPutsTo(columnsSet)) {

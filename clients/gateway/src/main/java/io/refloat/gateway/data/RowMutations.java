@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -39,12 +40,22 @@ final class RowMutations {
   private final ByteString row;
   private final List<Mutation> mutations;
   private final GatewayCall call;
+  private final Optional<IdempotencyToken> token;
   private final Map<ColumnName, List<RangedDelete>> rangedDeletes = new LinkedHashMap<>();
 
   private record RangedDelete(int position, TimeInterval times) {}
 
   /** Throws if a mutation is at fault. There may be none. */
   RowMutations(ByteString row, List<Mutation> mutations, GatewayCall call) {
+    this(row, mutations, Optional.empty(), call);
+  }
+
+  private RowMutations(
+      ByteString row,
+      List<Mutation> mutations,
+      Optional<IdempotencyToken> token,
+      GatewayCall call) {
+    this.token = token;
     this.row = row;
     this.call = call;
     this.mutations = mutations;
@@ -65,11 +76,15 @@ final class RowMutations {
     }
   }
 
-  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations, GatewayCall call) {
+  static RowMutations atLeastOne(
+      ByteString row,
+      List<Mutation> mutations,
+      Optional<IdempotencyToken> token,
+      GatewayCall call) {
     if (mutations.isEmpty()) {
       throw invalid("a row's change needs at least one mutation");
     }
-    return new RowMutations(row, mutations, call);
+    return new RowMutations(row, mutations, token, call);
   }
 
   /** The mutations of all {@code parts}, which are of one row, in their order. */
@@ -113,6 +128,11 @@ final class RowMutations {
     return row;
   }
 
+  /** If so, it must be a change of its own. */
+  boolean hasToken() {
+    return token.isPresent();
+  }
+
   boolean isEmpty() {
     return mutations.isEmpty();
   }
@@ -129,7 +149,16 @@ final class RowMutations {
 
   /** The change for a row that has {@code stored}, among which may be cells of other columns. */
   RowChange toChange(List<Cell> stored) {
+    return toChange(stored, 0);
+  }
+
+  /**
+   * The same after so many tries whose conditions were not met. An attempt with the same token is
+   * told the outcome of each in turn, and so stops at the one that was applied.
+   */
+  RowChange toChange(List<Cell> stored, int tries) {
     RowChange change = RowChange.of(row).stampedByClockAhead(call.callersClockAhead());
+    token.ifPresent(it -> change.withIdempotencyToken(it.token(), tries, it.firstSentMillis()));
     for (ColumnName column : columnsRead()) {
       change.deleteColumn(column.family(), Objects.requireNonNull(column.qualifier()));
     }

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -63,16 +64,30 @@ final class RowStream {
     while (!spans.isEmpty() && rowsLeft > 0) {
       call.checkAlive();
       out.flushWithProgress();
-      try (Reservation held = call.reserve()) {
-        List<FirstPage> round = fetchRound(held);
-        if (!round.isEmpty()) {
-          long fitting = round.size() * BYTES_PER_ROUND / Math.max(held.bytes(), 1);
-          spansPerRound = Math.clamp(fitting, 1, Math.min(4 * spansPerRound, MOST_SPANS_PER_ROUND));
-          round.forEach(this::sendSpan);
-        }
-      }
+      sendRound().ifPresent(this::sendLaterPages);
     }
     out.flush();
+  }
+
+  /**
+   * Large pages would leave no room for later ones, so such a round ends at the first span that has
+   * more, and returns its reader.
+   */
+  private Optional<SpanReader> sendRound() {
+    try (Reservation held = call.reserve()) {
+      List<FirstPage> round = fetchRound(held);
+      long fitting = round.size() * BYTES_PER_ROUND / Math.max(held.bytes(), 1);
+      spansPerRound = Math.clamp(fitting, 1, Math.min(4 * spansPerRound, MOST_SPANS_PER_ROUND));
+      for (FirstPage first : round) {
+        spans.remove();
+        sendPage(first.rows.join(), first.reader);
+        if (first.reader.hasNextPage() && held.bytes() > 2 * BYTES_PER_ROUND) {
+          return Optional.of(first.reader);
+        }
+        sendLaterPages(first.reader);
+      }
+      return Optional.empty();
+    }
   }
 
   private record FirstPage(SpanReader reader, CompletableFuture<List<Row>> rows) {}
@@ -99,17 +114,15 @@ final class RowStream {
     }
   }
 
-  private void sendSpan(FirstPage first) {
-    spans.remove();
-    sendPage(first.rows.join(), first.reader);
-    while (first.reader.hasNextPage() && rowsLeft > 0) {
+  private void sendLaterPages(SpanReader reader) {
+    while (reader.hasNextPage() && rowsLeft > 0) {
       call.checkAlive();
       try (Reservation held = call.reserve()) {
-        CompletableFuture<List<Row>> next = first.reader.nextPage(held, call.isMemoryShort());
+        CompletableFuture<List<Row>> next = reader.nextPage(held, call.isMemoryShort());
         if (!next.isDone()) {
           out.flushWithProgress();
         }
-        sendPage(SpanReader.await(next), first.reader);
+        sendPage(SpanReader.await(next), reader);
       }
     }
   }

@@ -59,7 +59,7 @@ final class SpanReader {
   /** No more than {@code likelyRows} are fetched at first. */
   SpanReader(Table table, RowSpan span, boolean reversed, Keys keys, Cells cells, long likelyRows) {
     this.keys = keys;
-    this.table = table.withPieceListener(piece -> pay(heapOf(piece)));
+    this.table = table.withPieceListener(piece -> pay(heapOf(piece)), this::refund);
     this.unmetered = table;
     this.span = span;
     this.reversed = reversed;
@@ -184,6 +184,11 @@ final class SpanReader {
       refusal = e;
       throw e;
     }
+  }
+
+  private void refund() {
+    Objects.requireNonNull(held).release(paidBytes);
+    paidBytes = 0;
   }
 
   private static long heapOf(Row row) {

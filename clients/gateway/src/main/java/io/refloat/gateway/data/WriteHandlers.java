@@ -4,12 +4,14 @@ import static io.refloat.gateway.calls.CallStatuses.invalid;
 
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowResponse;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
+import com.google.bigtable.v2.RowFilter;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
@@ -55,7 +58,11 @@ public final class WriteHandlers {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     apply(
         table,
-        RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList(), call),
+        RowMutations.atLeastOne(
+            request.getRowKey(),
+            request.getMutationsList(),
+            tokenOf(request.getIdempotency()),
+            call),
         call);
     return MutateRowResponse.getDefaultInstance();
   }
@@ -68,7 +75,7 @@ public final class WriteHandlers {
     }
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
-      var bulk = new BulkWrite(request.getEntriesList(), call);
+      var bulk = new BulkWrite(request.getEntriesList(), this::tokenOf, call);
       call.beginChange();
       bulk.apply(table, mutations -> apply(table, mutations, call), environment);
       bulk.sendOutcomes(out);
@@ -79,7 +86,7 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
-    HBaseScans.check(request.getPredicateFilter(), call.library());
+    RowFilter meant = HBaseScans.asMeant(request.getPredicateFilter(), call.library());
     var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call);
     var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call);
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
@@ -88,8 +95,7 @@ public final class WriteHandlers {
     // So that a mutation which is at fault is refused whichever way the predicate goes.
     List.of(ifTrue, ifFalse).forEach(branch -> branch.toChange(List.of()));
     try (var meter = new CallFilterMeter(call)) {
-      var predicate =
-          new CompiledFilter(request.getPredicateFilter(), ServerFilters.at(version), meter);
+      var predicate = new CompiledFilter(meant, ServerFilters.at(version), meter);
       Pushdown needed =
           predicate
               .pushdownForMatching()
@@ -121,6 +127,10 @@ public final class WriteHandlers {
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
+  private Optional<IdempotencyToken> tokenOf(Idempotency given) {
+    return IdempotencyToken.of(given, version, environment);
+  }
+
   private static boolean matches(CompiledFilter predicate, Row row, GatewayCall call) {
     try (var meter = new CallFilterMeter(call)) {
       return !predicate.apply(row, meter).isEmpty();
@@ -142,22 +152,23 @@ public final class WriteHandlers {
       call.beginChange();
       table.write(mutations.toChange(List.of()));
     } else {
+      var tries = new AtomicInteger();
       transactions.run(
           table,
           mutations.row(),
           mutations.cellsRead(),
           Set.of(),
           call,
-          row -> new Decision<>(Optional.of(mutations.toChange(row.cells())), _ -> row));
+          row ->
+              new Decision<>(
+                  Optional.of(mutations.toChange(row.cells(), tries.getAndIncrement())), _ -> row));
     }
   }
 
   /** A caller who has left tries again, and this attempt must not then land after that one. */
   private Table table(String resource, String appProfile, GatewayCall call) {
-    return client
-        .table(names.table(resource, appProfile))
+    return call.pinAcrossAttempts(client.table(names.table(resource, appProfile)))
         .awaited()
-        .pinned()
         .abandoningWritesWhen(
             call.end(),
             () -> call.timeLeft().or(() -> Optional.of(NO_DEADLINE)),

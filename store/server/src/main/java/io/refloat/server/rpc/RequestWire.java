@@ -52,17 +52,24 @@ final class RequestWire {
     requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
     return new Change(
-        new ChangeId(
-            request.getClientId(),
-            change.getNumber(),
-            change.getStamp(),
-            request.getFinishedBelow()),
+        idOf(request, change),
         row(change.getRow()),
         change.hasCondition() ? condition(change.getCondition()) : null,
         mutations(change),
         change.getKeepsFutureTimestamps(),
         FamilySet.fromToken(change.getFamilySet()),
         request.getWallMicros() == 0 ? 0 : request.getWallMicros() + change.getAuthorAheadMicros());
+  }
+
+  private static ChangeId idOf(WriteRequest request, io.refloat.protocol.data.Change change) {
+    if (!change.hasSharedId()) {
+      return new ChangeId(
+          request.getClientId(), change.getNumber(), change.getStamp(), request.getFinishedBelow());
+    }
+    var shared = change.getSharedId();
+    requireKnown(shared);
+    long stamp = shared.getStamp() == 0 ? change.getStamp() : shared.getStamp();
+    return new ChangeId(shared.getClientId(), shared.getNumber(), stamp, 0);
   }
 
   /**

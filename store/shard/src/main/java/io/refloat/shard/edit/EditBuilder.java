@@ -27,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,9 @@ public final class EditBuilder {
 
   /** The families with no limit on age that get timestamps from a sender who is behind. */
   private Set<FamilySpec> stampedFromBehind = Set.of();
+
+  /** Holds for a put whose sender's clock cannot matter. */
+  private Predicate<NewCell> addsNothing = _ -> false;
 
   /** For a change with no condition on cells, and no put in place. */
   public EditBuilder(
@@ -190,6 +195,9 @@ public final class EditBuilder {
   // refused.
   private Outcome.Decided decide(List<ResultCell> selected) {
     boolean met = change.condition() == null || isMet(change.condition(), selected);
+    if (change.condition() instanceof Condition.OnCells) {
+      addsNothing = met ? isAmong(selected) : _ -> true;
+    }
     boolean allCounters = true;
     for (Mutation mutation : change.mutations()) {
       switch (mutation) {
@@ -219,6 +227,15 @@ public final class EditBuilder {
       return new Outcome.NotACounter();
     }
     return counters.isEmpty() ? APPLIED : new Outcome.Applied(List.copyOf(counters));
+  }
+
+  /** To delete some versions of a column, a change deletes all and puts the others back. */
+  private Predicate<NewCell> isAmong(List<ResultCell> selected) {
+    Map<NewCell, byte[]> values = new TreeMap<>();
+    for (ResultCell cell : selected) {
+      values.put(version(cell.column(), cell.timestampMicros(), false, cell.value()), cell.value());
+    }
+    return put -> Arrays.equals(values.get(put), put.value());
   }
 
   private boolean isMet(Condition condition, List<ResultCell> selected) {
@@ -323,6 +340,9 @@ public final class EditBuilder {
   /** A version whose timestamp came with the change. */
   private NewCell givenVersion(Column column, long timestamp, boolean isPicked, byte[] value) {
     NewCell version = version(column, timestamp, isPicked, value);
+    if (addsNothing.test(version)) {
+      return version;
+    }
     FamilySpec family = schema.named(column.family());
     family.requireAgreedAge(timestamp, change.senderMicros(), expiry.now().micros());
     if (family.maxAgeMicros() <= 0 && lagOfSender() > 0) {
