@@ -10,7 +10,7 @@ After a backup's folder had hung, a restore of ten rows from a healthy one was r
 
 ## Cause
 
-The fix of BK1 and BK2 gave each server four to eight lanes for all its copies. A thread that is stuck in a call keeps its lane, and so does one with a very low rate.
+The fix of BK1 and BK2 gave each server four to eight lanes for all its copies. A thread that is stuck in a call keeps its lane.
 
 ## Fix
 
@@ -18,7 +18,7 @@ No place gets a server's last lane. To take lanes back from stuck threads was re
 
 ## Tests
 
-The simulated `BackupTest.copiesThatHangInOnePlaceHoldUpNoOther` was seen to fail without the fix. A very low rate stands in for the hang.
+`RepositoryContract.copiesThatHangForOnePlaceHoldUpNoOther` was seen to fail without the fix. Reads that never return stand in for the folder. Four earlier forms, in a simulated cluster, passed without the fix and were dropped. They seem never to have filled a server's eight lanes.
 
 ## Cost
 

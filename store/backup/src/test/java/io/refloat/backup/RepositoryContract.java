@@ -2,6 +2,7 @@ package io.refloat.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.refloat.backup.BackupRepository.Entry;
 import io.refloat.backup.BackupRepository.State;
@@ -15,19 +16,23 @@ import io.refloat.protocol.backup.BackupManifest;
 import io.refloat.protocol.backup.CopyFilesRequest;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
-import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +49,7 @@ public abstract class RepositoryContract {
           .build();
 
   private final Environment environment = Environment.system();
-  private final SharedStorage storage = new MemoryStorage(environment).connect(environment);
+  private final MemoryStorage storage = new MemoryStorage(environment).connect(environment);
   private final FileCopier copier =
       new FileCopier(storage, new VersionGate(VersionRange.OF_THIS_BUILD), environment);
   private final Random random = new Random(1);
@@ -66,6 +71,39 @@ public abstract class RepositoryContract {
   @AfterEach
   public final void close() throws IOException {
     repository.close();
+  }
+
+  @Test
+  public final void copiesThatHangForOnePlaceHoldUpNoOther() throws Exception {
+    var hang = new CountDownLatch(1);
+    var hanging = new AtomicInteger();
+    var batches = new ArrayList<CompletableFuture<?>>();
+    storage.inject(
+        (call, path) -> {
+          if (call == Faults.Call.READ_FILE && path.startsWith("sorted/9/")) {
+            hanging.incrementAndGet();
+            hang.await();
+          }
+          return Faults.Fate.PROMPT;
+        });
+    BackupId hung = begin("hung");
+    for (int i = 0; i < 8; i++) {
+      var batch = request(hung).addFiles(stored("sorted/9/" + i, 100)).build();
+      batches.add(CompletableFuture.runAsync(() -> copier.copy(batch), Thread::startVirtualThread));
+    }
+    await().until(() -> hanging.get() >= 3);
+    Thread.sleep(1_000); // for all that can begin
+    repository.close();
+    open();
+    var other = request(begin("sound")).addFiles(stored("sorted/1/1", 100)).build();
+
+    try {
+      assertThat(CompletableFuture.runAsync(() -> copier.copy(other), Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      hang.countDown();
+      batches.forEach(CompletableFuture::join);
+    }
   }
 
   @ParameterizedTest

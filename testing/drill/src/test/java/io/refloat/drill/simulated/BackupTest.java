@@ -72,35 +72,6 @@ class BackupTest {
   }
 
   @Test
-  void copiesThatHangInOnePlaceHoldUpNoOther(@TempDir Path other) {
-    PlainCluster.run(
-        cluster -> {
-          List.of("server-2", "server-3").forEach(cluster::kill);
-          cluster.await("one is left", () -> cluster.liveServers().size() == 1);
-          Table table = cluster.create("t", 64);
-          var value = new byte[40 << 10];
-          for (int row = 0; row < 256; row++) {
-            cluster.simulation.driver().random().nextBytes(value);
-            table.write(
-                RowChange.of("%02x-row".formatted(row))
-                    .put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
-          }
-          cluster.create("small", 1).write(RowChange.of("row").put("f", "q", "v"));
-          for (String name : List.of("b", "c")) {
-            admin(cluster).submit(backUp(name).withCopyRate(SLOW));
-          }
-          cluster.sleep(Duration.ofSeconds(10));
-
-          long id =
-              admin(cluster).submit(OperationRequest.createBackup("small", "s", other.toString()));
-
-          cluster.await(
-              "it ends",
-              () -> admin(cluster).operation(id).getState() == Operation.State.COMPLETED);
-        });
-  }
-
-  @Test
   void aYoungerClusterRestoresItAndItsLaterEditsWin() {
     PlainCluster.run(
         cluster -> {
