@@ -117,7 +117,7 @@ final class Fetcher {
       if (have.length() < least) {
         return false;
       }
-      appendRest(segment, file, have, request, pace);
+      appendRest(file, have, request, pace);
       store.makeDurable(segment, file, syncEvery(request), pace);
       return true;
     } catch (IOException e) {
@@ -132,13 +132,12 @@ final class Fetcher {
   private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
       throws IOException {
     try (CopyFile draft = folder.createDraft(segment)) {
-      appendRest(segment, draft, FrameRange.EMPTY, request, pace);
+      appendRest(draft, FrameRange.EMPTY, request, pace);
       draft.sync();
     }
   }
 
-  private void appendRest(
-      SegmentId segment, CopyFile file, FrameRange held, FetchRequest request, IntConsumer pace)
+  private void appendRest(CopyFile file, FrameRange held, FetchRequest request, IntConsumer pace)
       throws IOException {
     var inOrder = new ArrayList<>(request.getSourcesList());
     FrameRange have = held;
