@@ -354,3 +354,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT6 | [A backup that failed in an unmounted folder kept its name](unmounted-folder-passed-for-a-discard.md) | fixed |
 | OT7 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
 | DA7 | [Patterns within the documented limits were refused](patterns-within-the-limits-were-refused.md) | fixed |
+| AS8 | [The end of a stream overtook the calls that waited on it](streams-end-overtook-its-frames.md) | fixed |

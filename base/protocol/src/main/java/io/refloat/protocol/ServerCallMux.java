@@ -42,6 +42,7 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
   // Used only on the connection's thread.
   private final Queue<Asked> unreadFrames = new ArrayDeque<>(0);
   private boolean reading = true;
+  private boolean isHalfClosed;
   private long received;
 
   // Guarded by this, as is sending.
@@ -168,9 +169,19 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
   }
 
   @Override
-  public synchronized void onHalfClose() {
-    allAsked = true;
-    closeIfDone();
+  public void onHalfClose() {
+    isHalfClosed = true;
+    noteIfAllAsked();
+  }
+
+  /** gRPC holds the stream's end back behind its own messages, but knows nothing of frames. */
+  private void noteIfAllAsked() {
+    if (isHalfClosed && unreadFrames.isEmpty()) {
+      synchronized (this) {
+        allAsked = true;
+        closeIfDone();
+      }
+    }
   }
 
   private Answered.Builder refusalFor(Throwable failure) {
@@ -219,6 +230,7 @@ final class ServerCallMux<Q, R> extends ServerCall.Listener<Screened<Asked>>
       reading = true;
       call.request(1);
     }
+    noteIfAllAsked();
   }
 
   private synchronized boolean areAnswersTaken() {

@@ -32,6 +32,21 @@ class CallStreamsTest {
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
   @AutoClose private Network.Listener server = listen(new Address("127.0.0.1", 0));
 
+  /** A call with another timeout retires the stream. */
+  @Test
+  void callsThatWaitBehindLargeAnswersAreAnsweredThoughTheirStreamIsRetired() {
+    for (int round = 0; round < 20; round++) {
+      send(ANSWERED, 0, LONG).join();
+      send(ANSWERED, 0, LONG).join();
+      List<CompletableFuture<ScanReply>> replies =
+          IntStream.range(0, 20).mapToObj(_ -> send(ANSWERED, 1 << 20, LONG)).toList();
+
+      send(ANSWERED, 0, LONG.multipliedBy(10)).join();
+
+      assertThat(replies).allSatisfy(reply -> assertThat(failureOf(reply)).isNull());
+    }
+  }
+
   @Test
   void eachOfManyCallsGetsItsOwnAnswerThoughTheyOutgrowTheConnectionsWindow() {
     List<CompletableFuture<ScanReply>> replies =

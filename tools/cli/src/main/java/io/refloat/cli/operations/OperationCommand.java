@@ -29,7 +29,7 @@ abstract class OperationCommand extends ClientCommand {
       names = "--token",
       paramLabel = "TEXT",
       order = 903,
-      description = "Makes it safe to repeat the command: one token is one operation.")
+      description = "Makes it safe to repeat the command within a day: one token is one operation.")
   private @Nullable String token;
 
   abstract OperationRequest request(Admin admin) throws IOException;

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "catalog",
     description = {
-      "Run a member of the file service's catalog. Have five, in different racks, or else three.",
+      "Run a member of the file service's catalog. Have five in different racks, seven on four racks, or nine on three.",
       "A member is known by its address, which --catalog includes. The first start needs them all."
     },
     footer =
