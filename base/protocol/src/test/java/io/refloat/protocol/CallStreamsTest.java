@@ -39,7 +39,7 @@ class CallStreamsTest {
       send(ANSWERED, 0, LONG).join();
       send(ANSWERED, 0, LONG).join();
       List<CompletableFuture<ScanReply>> replies =
-          IntStream.range(0, 20).mapToObj(_ -> send(ANSWERED, 1 << 20, LONG)).toList();
+          IntStream.range(0, 20).mapToObj(i -> send(ANSWERED, 1 << 20, LONG)).toList();
 
       send(ANSWERED, 0, LONG.multipliedBy(10)).join();
 
