@@ -8,6 +8,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 |---|---|---|---|
 | `UnsupportedTest`, an idempotency token of one byte | It demanded `UNIMPLEMENTED`, which pinned [N23](bugs/gateway-retry-is-a-new-write.md) | `RetriedWriteTest` demands that the same token is refused as too short, and changes nothing | Not yet reviewed |
 | `LibraryQuirksTest`, its scans | They had no range, so the gateway refused them whatever their filter | They have a range, so only the filter can be at fault | Not yet reviewed |
+| `OperationsTest.aLateCopyOfARefusedRequestHasNoEffect` | The copy got the id of an operation that was rolled back, which pinned [CL16](bugs/outcomes-that-were-not-so.md) | It gets the first refusal again. The table must still be there 5 s later | Not reviewed yet |
 | `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | Not yet reviewed |
 | **Before `0c425d1a`** | | | |
 | `FloodTest`'s heap | 256 MB, and then 512 MB after failures | 256 MB | The old check. The larger heap hid S1 |

@@ -355,3 +355,9 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT7 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
 | DA7 | [Patterns within the documented limits were refused](patterns-within-the-limits-were-refused.md) | fixed |
 | AS8 | [The end of a stream overtook the calls that waited on it](streams-end-overtook-its-frames.md) | fixed |
+| SN15 | [An operation kept healthy shards closed until its deadline](healthy-shards-stayed-closed.md) | fixed |
+| SN14 | [`lost abandon` did not end for a file whose rows had been deleted](lost-file-outlived-its-truncation.md) | fixed |
+| BK14, N51 | [A backup held its table for as long as it copied](backup-held-its-table.md) | fixed |
+| PC14, PC15 | [One held table's queue stopped the operations of others](one-queue-starved-other-tables.md) | fixed |
+| SR5, N31 | [One shard that could not open stopped all balancing](one-shard-stopped-all-balancing.md) | fixed |
+| PC17, OP14, N50, CL16 | [Operations completed when they should not have, or gave the wrong reason](outcomes-that-were-not-so.md) | fixed |

@@ -146,10 +146,9 @@ class OperationsTest {
           cluster.complete(Ask.create("u", "b"));
           cluster.restartCoordinator(0);
 
-          long id = cluster.call(AdminGrpc.getSubmitMethod(), drop.build()).getId();
-          Operation late = cluster.awaitEnd(id);
-          assertThat(late.getState()).isEqualTo(Operation.State.ROLLED_BACK);
-          assertThat(late.getReason()).isEqualTo("there is no table 'u'");
+          assertThatThrownBy(() -> cluster.call(AdminGrpc.getSubmitMethod(), drop.build()))
+              .hasMessage("NOT_FOUND: there is no table 'u'");
+          cluster.sleep(Duration.ofSeconds(5));
           assertThat(shardsIn(cluster.map("u"))).hasSize(2);
         });
   }

@@ -25,6 +25,9 @@ public interface Step<S, C, E> {
   /** As {@link View#timeOfDay}. */
   OptionalLong timeOfDay();
 
+  /** Since this step first asked. Remembering begins the count anew, and so does a restart. */
+  Duration elapsed();
+
   /** Whether another procedure is live, and has turned back. */
   boolean isRollingBack(ProcedureId other);
 
@@ -54,6 +57,12 @@ public interface Step<S, C, E> {
    * completed stays completed, and it is for this step's undo to make up for it.
    */
   Next spawn(List<? extends Procedure<S, C, E>> children);
+
+  /** Lets go of all its locks but these, which it must hold. Its undos must do with them too. */
+  Step<S, C, E> keepOnly(List<Lock> locks);
+
+  /** Adds to the description in the procedure's outcome, if this run ends the procedure. */
+  Step<S, C, E> remark(String text);
 
   /** Ends the step. */
   default Next done() {

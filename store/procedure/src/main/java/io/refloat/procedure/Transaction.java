@@ -2,6 +2,7 @@ package io.refloat.procedure;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -61,8 +62,11 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);
 
-  /** The size of the live procedures, as they are stored. */
-  long liveBytes();
+  /**
+   * The stored size of the live procedures that count against a new one with these locks: all of
+   * them if it would join a queue, and otherwise those that hold their locks.
+   */
+  long bytesAheadOf(List<Lock> locks);
 
   /**
    * Rolls a procedure back. True if it will end, or has ended, rolled back; false if it is unknown

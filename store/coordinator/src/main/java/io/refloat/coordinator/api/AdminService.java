@@ -134,9 +134,7 @@ public final class AdminService {
       // A coordinator of another build may have accepted an earlier copy.
       return engine.transact(
           view ->
-              Submission.of(
-                      view, view.submitted(token).orElseThrow(() -> invalid), Optional.empty())
-                  .reply());
+              Submission.repeated(view, view.submitted(token).orElseThrow(() -> invalid)).reply());
     }
     return parsed
         .thenCompose(
@@ -145,18 +143,21 @@ public final class AdminService {
                     transaction -> {
                       Optional<ProcedureId> earlier = transaction.submitted(token);
                       if (earlier.isPresent()) {
-                        return Submission.of(transaction, earlier.get(), Optional.empty());
+                        return Submission.repeated(transaction, earlier.get());
                       }
-                      requireRoom(transaction.liveBytes(), mostLiveBytes);
+
                       Refusable storable =
                           operation.storableAt(transaction.state().version().active());
-                      Optional<Refusal> refusal = storable.refusal(transaction.state());
+                      requireRoom(
+                          transaction.bytesAheadOf(storable.locks(transaction.state())),
+                          mostLiveBytes);
+                      Optional<Refusal> refusal = storable.refusalOnArrival(transaction);
                       refusal.ifPresent(it -> requireRoomFor(it, transaction));
                       ProcedureId id =
                           transaction.submit(
                               storable, token, deadline, dueMicros(request, transaction));
                       transaction.attribute(id, submitter);
-                      refusal.ifPresent(it -> transaction.cancel(id, it.message()));
+                      refusal.ifPresent(it -> transaction.cancel(id, it.asReason()));
                       return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
@@ -323,6 +324,11 @@ public final class AdminService {
     static Submission of(View<ClusterState> view, ProcedureId id, Optional<Refusal> refusal) {
       return new Submission(
           id, view.procedure(id).map(ProcedureStatus::submittedMicros).orElse(0L), refusal);
+    }
+
+    static Submission repeated(View<ClusterState> view, ProcedureId id) {
+      return of(
+          view, id, view.procedure(id).map(ProcedureStatus::reason).flatMap(Refusal::inReason));
     }
 
     SubmitReply reply() {

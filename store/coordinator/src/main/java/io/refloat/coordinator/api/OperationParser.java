@@ -138,7 +138,8 @@ final class OperationParser {
         name("table", request.getTable()),
         name("backup", copy.getName()),
         new BackupLocation(copy.getWhere()),
-        rate);
+        rate,
+        false);
   }
 
   private static long expiry(long micros) {

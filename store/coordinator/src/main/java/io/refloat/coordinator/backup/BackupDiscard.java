@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 record BackupDiscard(TransferContext context, Transfer transfer) {
   private static final Logger log = LoggerFactory.getLogger(BackupDiscard.class);
 
-  /** A rollback holds its table, so it waits no longer for a place that is away. */
+  /** A rollback holds its locks, so it waits no longer for a place that is away. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
   /** The pauses grow, so that this many tries take about a day. */

@@ -14,6 +14,8 @@ final class AutomationPause {
   /** Since the last recovery, or the last round in which the cluster was never behind. */
   private long behindSinceNanos;
 
+  private long orphans;
+  private long orphansSinceNanos;
   private boolean wasBehind;
   private boolean wasPaused;
   private volatile String reason = "";
@@ -32,17 +34,21 @@ final class AutomationPause {
   /**
    * Returns whether they must wait just now. With most servers behind there is nowhere better for a
    * shard. But no backlog outlasts its requests' timeouts: a cluster that stays behind is just
-   * slow.
+   * slow. Nor do they wait longer for a recovery that has stopped getting on.
    */
-  boolean update(boolean recovering) {
+  boolean update(long missingOrphans) {
+    long longestWait = term.timeouts().lastResort().toNanos() * 2;
+    if (missingOrphans != orphans) {
+      orphans = missingOrphans;
+      orphansSinceNanos = term.nanos();
+    }
     boolean behind = clusterIsBehind.getAsBoolean();
     wasBehind |= behind;
-    if (recovering) {
+    if (orphans > 0 && term.nanos() - orphansSinceNanos < longestWait) {
       behindSinceNanos = term.nanos();
       return pause("a recovery");
     }
-    long longestBacklog = term.timeouts().lastResort().toNanos() * 2;
-    return behind && term.nanos() - behindSinceNanos < longestBacklog && pause("a backlog");
+    return behind && term.nanos() - behindSinceNanos < longestWait && pause("a backlog");
   }
 
   /** Returns whether the whole round was calm. */

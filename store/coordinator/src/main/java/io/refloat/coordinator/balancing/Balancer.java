@@ -105,8 +105,9 @@ public final class Balancer {
   /** Called often, on the core's thread. */
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
-    boolean recovering = isRecovering(state);
-    boolean isHeldBack = pause.update(recovering); // an operator's drain goes on
+    long orphans = missingOrphans(state);
+    boolean recovering = orphans > 0;
+    boolean isHeldBack = pause.update(orphans); // an operator's drain goes on
     enabled =
         Sets.complementOf(
             Sets.union(settings.switchedOff(), state.directives().switchedOff()), Automation.class);
@@ -164,12 +165,13 @@ public final class Balancer {
   /**
    * A recovery that waits only for quarantined shards may never end, and uses no server that we do.
    */
-  private static boolean isRecovering(ClusterState state) {
+  private static long missingOrphans(ClusterState state) {
     return state.servers().runningRecoveries().stream()
         .flatMap(recovery -> recovery.orphans().stream())
-        .anyMatch(
+        .filter(
             id ->
-                state.findShard(id).filter(it -> it.isMissed() && !it.isQuarantined()).isPresent());
+                state.findShard(id).filter(it -> it.isMissed() && !it.isQuarantined()).isPresent())
+        .count();
   }
 
   /** A shard whose lock is taken is left out of one batch, and tried in the next. */

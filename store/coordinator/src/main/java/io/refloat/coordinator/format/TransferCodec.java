@@ -57,6 +57,7 @@ final class TransferCodec {
             .setBackup(order.backup())
             .setWhere(order.where().text())
             .setBytesPerSecond(order.bytesPerSecond())
+            .setFreesTable(order.freesTable())
             .setPercent(percent);
     maxAgeMicros.ifPresent(stored::setMaxAgeMicros);
     out.number(OPERATION).bytes(stored.build().toByteArray());
@@ -70,7 +71,8 @@ final class TransferCodec {
             stored.getTable(),
             stored.getBackup(),
             new BackupLocation(stored.getWhere()),
-            stored.getBytesPerSecond());
+            stored.getBytesPerSecond(),
+            stored.getFreesTable());
     Optional<Long> age =
         stored.hasMaxAgeMicros() ? Optional.of(stored.getMaxAgeMicros()) : Optional.empty();
     return order.restore()

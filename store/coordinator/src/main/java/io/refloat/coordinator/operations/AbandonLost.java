@@ -122,15 +122,34 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
 
   private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
     ClusterState state = step.state();
+    List<ShardState> holders =
+        state.shards().stream().filter(shard -> shard.contents().hasGivenUpFiles()).toList();
+    holders.forEach(shard -> dropClearedFiles(step, shard));
     // The others may be their children by now.
     return Stream.concat(
             shards.stream().map(state::findShard).filter(Optional::isPresent).map(Optional::get),
-            state.shards().stream().filter(shard -> shard.contents().hasGivenUpFiles()))
+            holders.stream())
         .filter(AbandonLost::isAwaited)
         .findFirst()
         .map(ShardState::id)
         .map(step::waitFor)
         .orElseGet(step::done);
+  }
+
+  /** No server salvages a file whose rows have all been deleted, and so none would report it. */
+  private static void dropClearedFiles(
+      Step<ClusterState, ClusterChange, Effect> step, ShardState shard) {
+    List<SortedFileRef> files = shard.contents().files();
+    List<String> paths =
+        files.stream()
+            .filter(SortedFileRef::givenUp)
+            .map(SortedFileRef::path)
+            .distinct()
+            .filter(path -> files.stream().allMatch(it -> it.cleared() || !it.path().equals(path)))
+            .toList();
+    if (!paths.isEmpty()) {
+      step.change(new ClusterChange.ContentsLost(shard.id(), paths, List.of()));
+    }
   }
 
   /** A server reports what it has made of the files only once it serves. */

@@ -94,10 +94,10 @@ public record AttachFiles(
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
     List<ShardState> shards = shardsIn(step.state());
     if (shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
-      var _ = ShardSteps.openMany(step, shards);
+      var _ = ShardSteps.open(step, shards);
       return again(step.remember(at(range.start(), false)));
     }
-    return walk(step, range).close().map(it -> step.waitFor(it.id())).orElseGet(step::done);
+    return walk(step, range).closeInTime();
   }
 
   /** A load that has been abandoned stays in the state for some steps more. */
@@ -113,7 +113,7 @@ public record AttachFiles(
 
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {
     walk(step, range).withdraw();
-    return ShardSteps.openMany(step, shardsIn(step.state()));
+    return ShardSteps.open(step, shardsIn(step.state()));
   }
 
   /** Runs the step once more, with this run's changes in the state. */

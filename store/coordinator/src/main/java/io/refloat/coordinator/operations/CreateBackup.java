@@ -4,7 +4,9 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
 import java.util.List;
@@ -23,8 +25,23 @@ public record CreateBackup(TransferOrder order, int percent) implements Snapshot
         .step("check", this::check, Step::done)
         .step("begin", TransferSteps::begin, steps()::abandon)
         .step("take a snapshot", step -> step.spawn(List.of(snapshot())), Step::done)
-        .step("copy its files", steps()::copy, Step::done)
+        .step("copy its files", this::copy, Step::done)
         .commit("delete the snapshot", steps()::end);
+  }
+
+  /** The snapshot holds the files, and copying them may take days. */
+  private Next copy(Step<ClusterState, ClusterChange, Effect> step) {
+    if (order.freesTable()) {
+      step.keepOnly(List.of(Locks.snapshot(order.snapshot()).exclusive()));
+    }
+    return steps().copy(step);
+  }
+
+  @Override
+  public Refusable storableAt(ClusterVersion version) {
+    return ClusterVersion.V9.isAfter(version)
+        ? SnapshotOperation.super.storableAt(version)
+        : new CreateBackup(order.freeingTable(), percent);
   }
 
   @Override

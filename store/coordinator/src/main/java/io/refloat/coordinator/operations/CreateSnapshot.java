@@ -13,6 +13,7 @@ import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
+import io.refloat.procedure.View;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +97,18 @@ public record CreateSnapshot(String table, String name, long expiresMicros, RowK
                     Refusal.Kind.ALREADY_EXISTS,
                     "snapshot '" + name + "' already exists"))
         .or(() -> tooLarge(state, tableIn(state)));
+  }
+
+  /** If it waited for a namesake of another table, its own table's operations would wait too. */
+  @Override
+  public Optional<Refusal> refusalOnArrival(View<ClusterState> view) {
+    return refusal(view.state())
+        .or(
+            () ->
+                Refusal.when(
+                    !view.areFree(List.of(Locks.snapshot(name).exclusive())),
+                    Refusal.Kind.ALREADY_EXISTS,
+                    "snapshot '" + name + "' is about to be taken by another operation"));
   }
 
   private static Optional<Refusal> tooLarge(ClusterState state, TableState table) {

@@ -54,12 +54,14 @@ public record CreateTable(
         .change(sliceFrom(0));
   }
 
-  /** Adds each further slice once the one before serves. */
+  /** Adds each further slice once the one before serves, unless others have taken the room. */
   private Next awaitShards(Step<ClusterState, ClusterChange, Effect> step) {
     TableState added = tableIn(step.state());
     int keysUsed = added.shards().size() - 1;
     return keysUsed < splitKeys.size() && added.offlineShards() == 1
-        ? step.change(sliceFrom(keysUsed)).waitFor(table)
+        ? tooManyShards(step.state(), splitKeys, table)
+            .map(why -> step.fail(why.message()))
+            .orElseGet(() -> step.change(sliceFrom(keysUsed)).waitFor(table))
         : step.until(added.offlineShards() == 0, table);
   }
 

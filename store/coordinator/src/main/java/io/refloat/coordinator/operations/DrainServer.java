@@ -34,10 +34,11 @@ public record DrainServer(String server) implements Refusable {
         .commit("wait for its shards to move away", this::awaitEmpty);
   }
 
+  /** Its lock does not keep the other servers from being drained since the check. */
   private Next begin(Step<ClusterState, ClusterChange, Effect> step) {
     return step.state().directives().isDrained(server)
         ? step.done()
-        : step.change(new ClusterChange.DrainBegun(server, step.id().value())).done();
+        : check(step.change(new ClusterChange.DrainBegun(server, step.id().value())));
   }
 
   /** A server that an earlier operation had drained stays so. */

@@ -16,7 +16,7 @@ import java.util.Optional;
 public record KeepSnapshot(String name, long expiresMicros) implements SnapshotOperation {
   @Override
   public List<Lock> locks(ClusterState state) {
-    return List.of(Locks.snapshot(name).exclusive());
+    return List.of(Locks.expiry(name));
   }
 
   @Override

@@ -25,6 +25,11 @@ public final class Locks {
     return Resource.named("snapshot " + name);
   }
 
+  /** Shares the snapshot, so that it neither waits for a restore nor holds up a clone. */
+  static Lock expiry(String snapshot) {
+    return snapshot(snapshot).child("expiry").exclusive();
+  }
+
   /** One walk at a time for a table, or two would keep replacing each other's goals. */
   static Lock maintenance(String table) {
     return table(table).child("maintenance").exclusive();

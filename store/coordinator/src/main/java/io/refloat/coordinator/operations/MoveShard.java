@@ -71,6 +71,11 @@ public record MoveShard(String table, RowKey key, String target, IncarnationId o
 
   /** If the origin has died, wherever the shard is now is as good a place as any. */
   private Next closeUnlessAtOrigin(Step<ClusterState, ClusterChange, Effect> step) {
+    if (shard(step).phase() == Assignment.Phase.RECOVERING) {
+      // Its log may never be fenced, and it will come out of that closed in any case.
+      ShardSteps.want(step, shard(step), new TargetState.Closed());
+      return step.done();
+    }
     boolean stays = shard(step).server().equals(origin) || !step.state().servers().isLiving(origin);
     return stays && !(shard(step).goal() instanceof TargetState.OpenOn)
         ? step.done()

@@ -7,6 +7,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.Step;
+import io.refloat.procedure.View;
 import java.util.Optional;
 
 /** A procedure that an operator can submit, and that the state of the cluster may rule out. */
@@ -16,6 +17,11 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
    * locks, since those ahead of it may have changed the answer.
    */
   Optional<Refusal> refusal(ClusterState state);
+
+  /** The same as it is submitted, when other live operations may rule it out too. */
+  default Optional<Refusal> refusalOnArrival(View<ClusterState> view) {
+    return refusal(view.state());
+  }
 
   /**
    * The form in which it is submitted to a cluster of that version. Even one that is refused is

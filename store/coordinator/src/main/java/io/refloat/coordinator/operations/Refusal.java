@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.protocol.UndoNames;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Why an operation cannot be done, in one line for whoever asked. */
 public record Refusal(Kind kind, String message) {
@@ -17,6 +18,23 @@ public record Refusal(Kind kind, String message) {
     INVALID,
     NOT_FOUND,
     ALREADY_EXISTS
+  }
+
+  /** As it is kept with the operation, so that each copy of the request gets the same answer. */
+  public String asReason() {
+    return prefixOf(kind) + message;
+  }
+
+  /** The inverse of {@link #asReason}. */
+  public static Optional<Refusal> inReason(String reason) {
+    return Stream.of(Kind.values())
+        .filter(it -> reason.startsWith(prefixOf(it)))
+        .findFirst()
+        .map(it -> new Refusal(it, reason.substring(prefixOf(it).length())));
+  }
+
+  private static String prefixOf(Kind kind) {
+    return "refused as " + kind + ": ";
   }
 
   static Optional<Refusal> when(boolean refused, Kind kind, String message) {

@@ -139,10 +139,7 @@ public record ReplaceRows(
     if (keepsTable(step.state()) && shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
       return step.fail("the server of one of the shards died; try again once it serves");
     }
-    return walk(step)
-        .flatMap(ShardWalk::close)
-        .map(it -> step.waitFor(it.id()))
-        .orElseGet(step::done);
+    return walk(step).map(ShardWalk::closeInTime).orElseGet(step::done);
   }
 
   private Next replace(Step<ClusterState, ClusterChange, Effect> step) {
@@ -164,7 +161,7 @@ public record ReplaceRows(
   }
 
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {
-    return ShardSteps.openMany(step, shardsIn(step.state()));
+    return ShardSteps.open(step, shardsIn(step.state()));
   }
 
   /** None, if a dropped table is restored. */

@@ -1,13 +1,16 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -16,6 +19,9 @@ import java.util.function.Predicate;
  * been said, and waits until it is so; and so may be run any number of times.
  */
 final class ShardSteps {
+  /** For which a procedure keeps its locks for a shard that does not come back. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
   private ShardSteps() {}
 
   /** As below, for rows that stay on the first shard's server. */
@@ -48,25 +54,25 @@ final class ShardSteps {
   }
 
   /**
-   * As {@link #open}, for more shards than could each wake the procedure. Servers work in order of
-   * key, so few others are left when the last is ready.
-   */
-  static Next openMany(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
-    shards.forEach(shard -> wantOpen(step, shard, shard.server()));
-    return shards.reversed().stream()
-        .filter(shard -> !hasHadItsTry(shard))
-        .findFirst()
-        .map(it -> step.waitFor(it.id()))
-        .orElseGet(step::done);
-  }
-
-  /**
    * Done when the shards serve, or cannot for now. One that is closed goes back to its last server,
    * if it can.
    */
   static Next open(Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
     shards.forEach(shard -> wantOpen(step, shard, shard.server()));
-    return until(step, shards, ShardSteps::hasHadItsTry);
+    if (step.isRollingBack(step.id())) {
+      return awaitTries(step, shards);
+    }
+    List<ShardState> offline = shards.stream().filter(shard -> !serves(shard)).toList();
+    if (offline.isEmpty()) {
+      return step.done();
+    }
+    boolean hasServer =
+        step.state().servers().latest().stream()
+            .anyMatch(it -> it.stage() == ServerState.Stage.LIVE);
+    return isOverdue(step) && hasServer
+        ? awaitTries(
+            step.remark(offline.size() + " of its shards could not be opened yet"), offline)
+        : awaitLast(step, offline);
   }
 
   /**
@@ -76,22 +82,55 @@ final class ShardSteps {
   static Next openOn(
       Step<ClusterState, ClusterChange, Effect> step, ShardState shard, IncarnationId server) {
     wantOpen(step, shard, server);
-    return step.until(hasHadItsTry(shard), shard.id());
+    return awaitTries(step, List.of(shard));
   }
 
   /**
-   * Whether it serves, or is closed though nothing but its assignment is in the way. That goes on
-   * trying by itself, perhaps for ever, and the procedure must not keep its locks meanwhile.
-   * Maintenance may have taken the shard up before the procedure looks, and is left to go on.
+   * Done when each shard serves, or nothing but its assignment or an overdue recovery is in the
+   * way. Those go on by themselves, perhaps for ever, and the procedure must not keep its locks
+   * meanwhile.
    */
-  private static boolean hasHadItsTry(ShardState shard) {
-    boolean isLeftToOpen = shard.goal() instanceof TargetState.Open || shard.goal().isMaintenance();
+  private static Next awaitTries(
+      Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
+    boolean isOverdue = isOverdue(step);
+    List<ShardState> awaited = shards.stream().filter(it -> !hasHadItsTry(it, isOverdue)).toList();
+    if (!awaited.isEmpty()) {
+      return awaitLast(step, awaited);
+    }
+    shards.stream()
+        .filter(it -> it.phase() == Phase.RECOVERING)
+        .forEach(it -> want(step, it, new TargetState.Open()));
+    return step.done();
+  }
+
+  /** Servers work in order of key, so few others are left when the last is ready. */
+  private static Next awaitLast(
+      Step<ClusterState, ClusterChange, Effect> step, List<ShardState> shards) {
+    return step.waitFor(shards.getLast().id(), PATIENCE.dividedBy(4));
+  }
+
+  private static boolean isOverdue(Step<ClusterState, ClusterChange, Effect> step) {
+    return step.elapsed().compareTo(PATIENCE) >= 0;
+  }
+
+  private static boolean hasHadItsTry(ShardState shard, boolean isOverdue) {
     return switch (shard.phase()) {
-      case OPEN -> isLeftToOpen;
+      case OPEN -> isLeftToOpen(shard);
       case CLOSED ->
-          isLeftToOpen || (shard.goal() instanceof TargetState.OpenOn && shard.isQuarantined());
-      case OPENING, CLOSING, RECOVERING -> false;
+          isLeftToOpen(shard)
+              || (shard.goal() instanceof TargetState.OpenOn && shard.isQuarantined());
+      case RECOVERING -> isOverdue;
+      case OPENING, CLOSING -> false;
     };
+  }
+
+  private static boolean serves(ShardState shard) {
+    return shard.phase() == Phase.OPEN && isLeftToOpen(shard);
+  }
+
+  /** Maintenance may have taken the shard up before the procedure looks, and is left to go on. */
+  private static boolean isLeftToOpen(ShardState shard) {
+    return shard.goal() instanceof TargetState.Open || shard.goal().isMaintenance();
   }
 
   private static void wantOpen(

@@ -8,7 +8,9 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
+import io.refloat.procedure.Next;
 import io.refloat.procedure.Step;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +36,9 @@ record ShardWalk(
   /** A close may have to flush, and a server that is long over one is evicted. */
   private static final int CLOSES_PER_SERVER = 32;
 
+  /** Leaves as long again to reopen the shards, within the minute that one may be offline. */
+  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(30);
+
   /** Flushes the shards while they serve, and perhaps compacts them, at leisure. */
   Optional<ShardState> maintain(boolean compact) {
     return maintain(compact, COMPACTIONS_PER_SERVER, _ -> false);
@@ -57,6 +62,28 @@ record ShardWalk(
         pass(CLOSES_PER_SERVER, it -> !it.goal().isServing() && it.isAtRest());
     window.forEach(shard -> ShardSteps.want(step, shard, new TargetState.Closed()));
     return window.stream().findFirst();
+  }
+
+  /**
+   * The same as a whole step, for an operation that clients wait for: it fails if it takes too
+   * long.
+   */
+  Next closeInTime() {
+    ShardState next = close().orElse(null);
+    Duration timeLeft = LONGEST_CLOSE.minus(step.elapsed());
+    if (next == null) {
+      return step.done();
+    }
+    return timeLeft.isPositive()
+        ? step.waitFor(next.id(), timeLeft)
+        : step.fail(
+            "it may keep shards closed for only %d s, and shard %d %s"
+                .formatted(
+                    LONGEST_CLOSE.toSeconds(),
+                    next.id().value(),
+                    next.phase() == Assignment.Phase.RECOVERING
+                        ? "is still being recovered"
+                        : "has not closed yet"));
   }
 
   /** What has been flushed or compacted stays so, which no reader can tell. */

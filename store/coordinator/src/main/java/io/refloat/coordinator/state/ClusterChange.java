@@ -200,7 +200,7 @@ public sealed interface ClusterChange {
   /** An operator has given up these files. The shard's next owner replaces them by what is left. */
   record FilesGivenUp(ShardId shard, List<String> files) implements OfShards {}
 
-  /** Only earlier releases gave up files, and the bequests of some servers, whole. */
+  /** Gives up files whole, with no salvage. Only earlier releases did so with bequests. */
   record ContentsLost(ShardId shard, List<String> files, List<IncarnationId> servers)
       implements OfShards {}
 

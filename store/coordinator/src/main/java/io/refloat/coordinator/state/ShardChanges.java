@@ -153,6 +153,9 @@ record ShardChanges(ClusterState state) {
         before.without(lost.files(), lost.servers(), new AssignmentEpoch(state.counters().epoch()));
     Set<String> kept = after.paths().collect(Collectors.toSet());
     before.paths().filter(path -> !kept.contains(path)).forEach(state.files()::release);
+    before.files().stream()
+        .filter(file -> !kept.contains(file.path()))
+        .forEach(state.table(shard.table()).files()::release);
     state.forgetUnneededLogsOf(before);
     state.update(shard.with(after));
   }

@@ -204,6 +204,7 @@ final class Lifecycle<S, C, E> {
     switch (next) {
       case Next.Fail(var reason) -> fail(run, reason);
       case Next.Done() -> {
+        run.remark = draft.remark;
         carryOut(run, draft);
         advance(run);
       }
@@ -236,7 +237,11 @@ final class Lifecycle<S, C, E> {
   private void carryOut(RunningProcedure<S, C, E> run, StepOutput<S, C, E> draft) {
     if (draft.remembered != null) {
       recorder.record(new Remembered(run.id(), draft.remembered.value()));
-      run.definition = draft.remembered;
+      run.remember(draft.remembered);
+    }
+    if (draft.keptLocks != null && !draft.keptLocks.equals(run.progress.locks())) {
+      recorder.record(new Started(run.id(), draft.keptLocks));
+      run.lockRequest = run.lockTable.narrow(requireNonNull(run.lockRequest), draft.keptLocks);
     }
     draft.changes.forEach(recorder::change);
     draft.effects.forEach(recorder::send);
@@ -274,8 +279,8 @@ final class Lifecycle<S, C, E> {
 
   private void end(RunningProcedure<S, C, E> run) {
     Definition<S, C, E> definition = run.definition;
-    recorder.record(
-        new Ended(run.id(), definition.kind(), definition.description(), agenda.wallMicros()));
+    String description = definition.description() + (run.remark.isEmpty() ? "" : "; " + run.remark);
+    recorder.record(new Ended(run.id(), definition.kind(), description, agenda.wallMicros()));
     run.ended = true;
     scheduler.remove(run);
     onEnd.accept(run.id());

@@ -67,7 +67,8 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
       return earlier.get();
     }
     if (!token.isNone()) {
-      ledger.requireRoom();
+      ledger.requireRoom(
+          () -> core.scheduler.hasWaiters() && wouldBeFirstInLine(procedure.locks(ledger.state())));
     }
     return core.lifecycle.submit(
         define(procedure), null, token, core.agenda.onLedgerIn(deadline), dueMicros);
@@ -106,8 +107,12 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
-  public long liveBytes() {
-    return ledger.liveBytes();
+  public long bytesAheadOf(List<Lock> locks) {
+    return wouldBeFirstInLine(locks) ? ledger.startedBytes() : ledger.liveBytes();
+  }
+
+  private boolean wouldBeFirstInLine(List<Lock> locks) {
+    return core.scheduler.wouldBeFirst(new LockRequest(ledger.nextId(), false, locks));
   }
 
   @Override

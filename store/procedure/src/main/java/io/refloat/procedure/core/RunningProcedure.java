@@ -6,6 +6,7 @@ import io.refloat.procedure.locks.LockRequest;
 import io.refloat.procedure.locks.LockTable;
 import io.refloat.procedure.state.Progress;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ final class RunningProcedure<S, C, E> {
   String trouble = "";
 
   boolean stuck;
+
+  /** Of the step that was done last. */
+  String remark = "";
+
+  private OptionalLong inStepSince = OptionalLong.empty();
 
   RunningProcedure(
       Progress progress,
@@ -86,6 +92,16 @@ final class RunningProcedure<S, C, E> {
     return rollingBack() ? definition.plan().undo(position) : definition.plan().action(position);
   }
 
+  long nanosInStep(long now) {
+    inStepSince = OptionalLong.of(inStepSince.orElse(now));
+    return now - inStepSince.orElseThrow();
+  }
+
+  void remember(Definition<S, C, E> next) {
+    definition = next;
+    inStepSince = OptionalLong.empty();
+  }
+
   void clearTrouble() {
     trouble = "";
     stuck = false;
@@ -96,6 +112,7 @@ final class RunningProcedure<S, C, E> {
     sent.clear();
     failures = 0;
     answered = false;
+    inStepSince = OptionalLong.empty();
     clearTrouble();
   }
 }

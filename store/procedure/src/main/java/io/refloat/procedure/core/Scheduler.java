@@ -68,6 +68,14 @@ final class Scheduler<S, C, E> {
     return commonLocks.wouldGrant(request);
   }
 
+  boolean wouldBeFirst(LockRequest request) {
+    return commonLocks.wouldBeFirst(request);
+  }
+
+  boolean hasWaiters() {
+    return commonLocks.hasWaiters();
+  }
+
   int waitingFor(Resource resource) {
     return commonLocks.waitersFor(resource);
   }

@@ -2,6 +2,7 @@ package io.refloat.procedure.core;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.ProcedureId;
@@ -19,6 +20,8 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
   final List<E> effects = new ArrayList<>();
   final List<Definition<S, C, E>> children = new ArrayList<>();
   @Nullable Definition<S, C, E> remembered;
+  @Nullable List<Lock> keptLocks;
+  String remark = "";
 
   private final RunningProcedure<S, C, E> run;
   private final EngineState<S, C, E> ledger;
@@ -72,6 +75,26 @@ final class StepOutput<S, C, E> implements Step<S, C, E> {
   @Override
   public OptionalLong timeOfDay() {
     return agenda.timeOfDay();
+  }
+
+  @Override
+  public Duration elapsed() {
+    return Duration.ofNanos(run.nanosInStep(agenda.in(Duration.ZERO)));
+  }
+
+  @Override
+  public Step<S, C, E> keepOnly(List<Lock> locks) {
+    if (!requireNonNull(run.progress.locks()).containsAll(locks)) {
+      throw new IllegalStateException("it can keep only locks that it holds");
+    }
+    keptLocks = List.copyOf(locks);
+    return this;
+  }
+
+  @Override
+  public Step<S, C, E> remark(String text) {
+    remark = text;
+    return this;
   }
 
   @Override

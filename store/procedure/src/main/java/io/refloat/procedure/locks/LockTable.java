@@ -51,6 +51,23 @@ public final class LockTable {
     return queue == null ? 0 : queue.waiters.size();
   }
 
+  public boolean hasWaiters() {
+    return queues.values().stream().anyMatch(queue -> !queue.waiters.isEmpty());
+  }
+
+  /** Whether nobody waits for any of its resources. */
+  public boolean wouldBeFirst(LockRequest request) {
+    return request.claims.stream().allMatch(claim -> waitersFor(claim.resource()) == 0);
+  }
+
+  /** Replaces a granted request by one for some of its locks, which no waiter gets meanwhile. */
+  public LockRequest narrow(LockRequest held, List<Lock> locks) {
+    var kept = new LockRequest(held.owner, held.urgent, locks);
+    hold(kept);
+    release(held);
+    return kept;
+  }
+
   /** Gives up a request, whether it was granted or is waiting. */
   public void release(LockRequest request) {
     for (Lock claim : request.claims) {

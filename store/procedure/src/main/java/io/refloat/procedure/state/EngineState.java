@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** The application's state, the live procedures and recent outcomes. For one thread at a time. */
@@ -39,6 +40,7 @@ public final class EngineState<S, C, E> {
   private static final int COPIES_OF_A_VALUE = 4;
 
   private static final int MOST_LIVE = 100_000;
+  private static final double KEPT_FOR_THE_FIRST = 0.125;
 
   final Deque<ProcedureOutcome> outcomesByAge = new ArrayDeque<>();
   final Tokens tokens = new Tokens();
@@ -52,6 +54,7 @@ public final class EngineState<S, C, E> {
   private final NavigableMap<ProcedureId, ProcedureOutcome> outcomes = new TreeMap<>();
   private int started;
   private long liveBytes;
+  private long startedBytes;
   private long outcomeBytes;
 
   /** The ledger before its first record. */
@@ -89,12 +92,14 @@ public final class EngineState<S, C, E> {
       case Submitted submitted -> add(new Progress(submitted));
       case Attributed(var id, var submitter) -> progress(id).submitter = submitter;
       case Started(var id, var locks) -> {
+        count(progress(id), -1);
         progress(id).locks = locks;
-        started++;
+        count(progress(id), 1);
       }
       case Remembered(var id, var value) -> {
-        liveBytes += value.length - progress(id).submitted.value().length;
+        count(progress(id), -1);
         progress(id).remember(value);
+        count(progress(id), 1);
       }
       case Acted(var id, var joining) -> progress(id).act(joining);
       case Advanced(var id) -> progress(id).advance();
@@ -146,6 +151,11 @@ public final class EngineState<S, C, E> {
     return liveBytes;
   }
 
+  /** The same, of those that hold their locks. */
+  public long startedBytes() {
+    return startedBytes;
+  }
+
   /** Whether that procedure is live, and has turned back. */
   public boolean isRollingBack(ProcedureId id) {
     Progress progress = live.get(id);
@@ -174,10 +184,15 @@ public final class EngineState<S, C, E> {
     return tokens.find(token);
   }
 
-  /** Throws {@link OverloadedException} unless there is memory for a client's procedure. */
-  public void requireRoom() {
+  /**
+   * Throws {@link OverloadedException} unless there is memory for a client's procedure. An eighth
+   * more is kept for those that are first in line, which a long queue cannot take.
+   */
+  public void requireRoom(BooleanSupplier isFirstInLine) {
     long heapBytes = (long) HEAP_BYTES_PER_LIVE * live.size() + COPIES_OF_A_VALUE * liveBytes;
-    if (live.size() >= MOST_LIVE || heapBytes >= retention.mostLiveBytes()) {
+    double taken =
+        Math.max((double) live.size() / MOST_LIVE, (double) heapBytes / retention.mostLiveBytes());
+    if (taken >= 1 && (taken >= 1 + KEPT_FOR_THE_FIRST || !isFirstInLine.getAsBoolean())) {
       throw new OverloadedException(live.size() + " procedures are live already");
     }
     if (tokens.size() >= retention.mostTokens()) {
@@ -190,11 +205,9 @@ public final class EngineState<S, C, E> {
   void add(Progress progress) {
     Submitted submitted = progress.submitted;
     live.put(submitted.id(), progress);
-    liveBytes += submitted.value().length;
+    count(progress, 1);
     lastId = Math.max(lastId, submitted.id().value());
-    if (progress.locks != null) {
-      started++;
-    }
+
     if (submitted.parent() != null) {
       progress(submitted.parent()).children.add(submitted.id());
     }
@@ -216,10 +229,7 @@ public final class EngineState<S, C, E> {
     Progress progress = progress(ended.id());
     Submitted submitted = progress.submitted;
     live.remove(ended.id());
-    liveBytes -= submitted.value().length;
-    if (progress.locks != null) {
-      started--;
-    }
+    count(progress, -1);
     if (submitted.parent() != null) {
       progress(submitted.parent()).childEnded(ended.id(), progress.abortReason);
     }
@@ -232,6 +242,16 @@ public final class EngineState<S, C, E> {
             progress.abortReason,
             submitted.wallMicros(),
             clock));
+  }
+
+  /** Adds a live procedure to the totals, for a sign of 1, or takes it out, for -1. */
+  private void count(Progress progress, int sign) {
+    long bytes = (long) sign * progress.submitted.value().length;
+    liveBytes += bytes;
+    if (progress.locks != null) {
+      started += sign;
+      startedBytes += bytes;
+    }
   }
 
   private void forgetOldestOutcome() {

@@ -30,7 +30,7 @@ public sealed interface Transition {
   /** Who submitted it. */
   record Attributed(ProcedureId id, String submitter) implements Transition {}
 
-  /** It holds these locks until it ends. */
+  /** It holds these locks until it ends, or until this is recorded again with fewer. */
   record Started(ProcedureId id, List<Lock> locks) implements Transition {}
 
   /** It has a new value. */

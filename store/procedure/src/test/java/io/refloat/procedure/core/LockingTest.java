@@ -9,6 +9,7 @@ import io.refloat.procedure.Lock;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus.Blocker;
 import io.refloat.procedure.Resource;
+import io.refloat.procedure.Step;
 import io.refloat.procedure.lab.Bench;
 import io.refloat.procedure.lab.Lab;
 import io.refloat.procedure.lab.Script;
@@ -48,6 +49,21 @@ class LockingTest {
 
     bench.cancel(writer);
     assertThat(bench.notes()).containsExactly("reader", "late");
+  }
+
+  @Test
+  void locksThatAreLetGoEarlyStaySoAfterARestart() {
+    var plan =
+        Script.begin()
+            .step("let go", step -> step.keepOnly(List.of(SERVER.exclusive())).done(), Step::done)
+            .commit("hold", Script.await("never"));
+    bench.submit(Script.of(plan, TABLE.exclusive(), SERVER.exclusive()));
+    bench.submit(holder("table", TABLE.exclusive()));
+    bench.submit(holder("server", SERVER.exclusive()));
+    bench.restart();
+
+    assertThat(bench.notes()).containsExactly("table");
+    assertThat(bench.rig.view().running()).isEqualTo(2);
   }
 
   @Test

@@ -19,7 +19,6 @@ import io.refloat.client.Table;
 import io.refloat.client.TableInfo;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.drill.disaster.NumberedRows;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.storage.memory.Faults;
@@ -294,7 +293,6 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "BK14", failsWith = "[the split] expected: COMPLETED")
   void anAlterThatWaitsForABackupHoldsUpNoSplit() {
     PlainCluster.run(
         cluster -> {
