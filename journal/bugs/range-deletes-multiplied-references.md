@@ -24,6 +24,8 @@ Each delete cuts every reference in two, and its flush adds a file. Each close c
 | One reference for each file, with a list of holes | It changes the stored form of shards, snapshots and backups, and still would not open a load of many long keys |
 | Send each key once, in one command | The same load has no key twice |
 
+On real processes, 200 deletes now leave 11 references. A shard that `67bf8071` had left closed with 6,566 opened with all its rows, before the upgrade was finalized, and had one file half a minute later.
+
 Cost: one more call in the protocol. A range delete can wait for a compaction, and so for room on the disks.
 
 Tests: `RangeDeleteTest.rangeDeletesInARowDoNotMultiplyReferences` and the first of `ManyReferencesTest`, seen to fail without the fix. The former at first passed without it, since a simulated compaction takes no time.

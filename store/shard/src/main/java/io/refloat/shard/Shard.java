@@ -327,9 +327,9 @@ public final class Shard {
     return upkeep.needsSurvey();
   }
 
-  /** Reads a sample of its files, and compacts them all if much is dead. */
-  public void survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
-    upkeep.survey(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  /** Reads a sample of its files, and compacts them all if much is dead. Says whether it did. */
+  public boolean survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    return upkeep.survey(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
   }
 
   /** The fewest files that it has had since it was opened. */

@@ -194,7 +194,7 @@ final class ShardMaintenance {
   }
 
   /** The lock keeps the files from being deleted meanwhile. */
-  void survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+  boolean survey(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     compacting.lockInterruptibly();
     try {
       GarbageSurvey survey = surveyOf(contents.current().files());
@@ -202,9 +202,10 @@ final class ShardMaintenance {
         compactAll(cancelled, pace);
         // What still looks dead in the output must not have it rewritten again and again.
         policy.settle(surveyOf(List.of(contents.current().files().getLast())));
-      } else {
-        policy.settle(survey);
+        return true;
       }
+      policy.settle(survey);
+      return false;
     } finally {
       compacting.unlock();
     }

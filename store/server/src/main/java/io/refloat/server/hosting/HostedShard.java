@@ -184,22 +184,25 @@ public final class HostedShard {
     return fullCompactionWanted || isCompactionAwaited();
   }
 
-  /** Merges files of {@code shard}, which is this one's: all, if that is wanted. Blocks. */
-  public void compact(Shard shard, LongConsumer pace) throws InterruptedException {
+  /**
+   * Merges files of {@code shard}, which is this one's: all, if that is wanted. Blocks. Says
+   * whether any was made, which after a survey need not be.
+   */
+  public boolean compact(Shard shard, LongConsumer pace) throws InterruptedException {
     Requested awaited = dueCompaction;
     if (awaited == null && !fullCompactionWanted) {
-      if (shard.needsCompaction()) {
-        shard.compact(this::isLeaving, pace);
-      } else if (shard.needsSurvey()) {
-        shard.survey(this::isLeaving, pace);
+      if (!shard.needsCompaction()) {
+        return shard.needsSurvey() && shard.survey(this::isLeaving, pace);
       }
-      return;
+      shard.compact(this::isLeaving, pace);
+      return true;
     }
     shard.compactAll(this::isLeaving, pace);
     fullCompactionWanted = false;
     if (awaited != null) {
       confirmOnceRecorded(awaited);
     }
+    return true;
   }
 
   private void confirmOnceRecorded(Requested awaited) {

@@ -40,6 +40,10 @@ final class CompactionScheduler {
   private final Environment environment;
   private final ServerClock clock;
   private final BackgroundJobs running;
+
+  /** Leaves out the jobs that only surveyed a shard. */
+  private final LongAdder succeeded;
+
   private final PeriodicCompaction periodic = new PeriodicCompaction();
   private Map<Epoch, Integer> filesWhenDue = Map.of();
   private volatile int doublings;
@@ -52,7 +56,12 @@ final class CompactionScheduler {
     environment = host.lifetime().environment();
     running =
         new BackgroundJobs(
-            "compaction", AFTER_FAILURE, host.lifetime(), host.flushWanted()::raise, succeeded);
+            "compaction",
+            AFTER_FAILURE,
+            host.lifetime(),
+            host.flushWanted()::raise,
+            new LongAdder());
+    this.succeeded = succeeded;
     clock = host.clock();
     paidUntilNanos = environment.nanos();
   }
@@ -78,11 +87,16 @@ final class CompactionScheduler {
     for (ShardSample sight : due) {
       boolean isAwaited = sight.hosted().isCompactionAwaited() && !recovering;
       if (!requestsWait || isAwaited || sight.isBehind()) {
-        running.tryStart(
-            sight.hosted(), AT_ONCE, () -> sight.hosted().compact(sight.shard(), this::pace));
+        running.tryStart(sight.hosted(), AT_ONCE, () -> compact(sight));
       }
     }
     return !due.isEmpty();
+  }
+
+  private void compact(ShardSample sight) throws InterruptedException {
+    if (sight.hosted().compact(sight.shard(), this::pace)) {
+      succeeded.increment();
+    }
   }
 
   private void setRate(List<ShardSample> due) {
