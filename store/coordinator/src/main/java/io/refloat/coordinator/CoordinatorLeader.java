@@ -28,6 +28,7 @@ import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.placement.PlacementGate;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.recovery.WalFencer;
@@ -73,6 +74,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   private final UndoExpiry undoExpiry;
   private final FencePreparer fences;
   private final WalFencer deadLogs;
+  private final LostAssignments lost;
   private final ClusterMetrics metrics;
   private final OperationLog operationLog;
   private final Set<IncarnationId> changedServers = new LinkedHashSet<>();
@@ -114,7 +116,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     var evictions =
         new Evictions(
             term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
-    var muster = new PlacementGate(detector, term.timeouts());
+    lost = new LostAssignments(term);
+    var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
@@ -125,7 +128,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     receipts = new ReceiptChecker(term);
     deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts);
-    membership = new MembershipService(term.engine(), detector, evictions, loads, time);
+    membership = new MembershipService(term.engine(), detector, evictions, loads, time, lost);
     checks =
         new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp, receipts.claims());
     admin =
@@ -148,6 +151,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     ClusterState state = transaction.state();
     time.begin(state);
     receipts.begin(state);
+    lost.begin(state);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.unsettled().forEach(this::touched);
@@ -273,6 +277,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     outages.sample(transaction);
     roster.tick(transaction);
     time.tick();
+    lost.tick(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);

@@ -11,6 +11,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
+import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
@@ -111,7 +112,8 @@ class ExcessTest {
             new Evictions(Metrics.NONE, detector, () -> 0, RecoverServer::declareDead),
             new ReportedLoads(),
             new Timekeeping(
-                term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false));
+                term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false),
+            new LostAssignments(term));
 
     assertThat(
             IntStream.range(0, 100_000)

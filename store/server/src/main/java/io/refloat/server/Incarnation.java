@@ -84,7 +84,12 @@ final class Incarnation {
             lifetime,
             process.clock(),
             log,
-            new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
+            new FileReports(
+                number,
+                process.coordinator(),
+                settings.timeouts().call(),
+                lifetime,
+                () -> process.network().version().allows(ClusterVersion.V9)));
     var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
     var heldTables = new PinnedMemtables(process.environment());
     var context =

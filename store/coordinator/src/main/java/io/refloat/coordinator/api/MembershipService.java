@@ -9,7 +9,7 @@ import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.FileReport;
 import io.refloat.coordinator.recovery.HandoverReport;
-import io.refloat.coordinator.recovery.ReceiptChecker;
+import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.IncarnationId;
@@ -31,6 +31,7 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.ListShardFilesReply;
 import io.refloat.protocol.control.ListShardFilesRequest;
 import io.refloat.protocol.control.MovedFile;
+import io.refloat.protocol.control.OpenedEpoch;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
@@ -40,6 +41,7 @@ import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,13 +70,16 @@ public final class MembershipService {
   private final Evictions evictions;
   private final ReportedLoads loads;
   private final Timekeeping time;
+  private final LostAssignments lost;
 
   public MembershipService(
       Engine<ClusterState, ClusterChange, Effect> engine,
       FailureDetector detector,
       Evictions evictions,
       ReportedLoads loads,
-      Timekeeping time) {
+      Timekeeping time,
+      LostAssignments lost) {
+    this.lost = lost;
     this.engine = engine;
     this.detector = detector;
     this.evictions = evictions;
@@ -166,7 +171,7 @@ public final class MembershipService {
           if (transaction.state().servers().isLiving(server)) {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
-          ReceiptChecker.checkEpoch(transaction, request.getHighestEpoch());
+          lost.heard(transaction, server, request.getHighestEpoch());
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
               heard(transaction, server, shards, request.getClock())
@@ -235,12 +240,19 @@ public final class MembershipService {
       throw new IllegalArgumentException("a report has at most " + MAX_REPORT_BYTES + " bytes");
     }
     var server = new IncarnationId(request.getIncarnation());
+    if (request.getOpenedCount() > 0) {
+      return recordOpens(server, request.getOpenedList());
+    }
     var reports = new ArrayList<FileReport>();
     var recordings = new ArrayList<Predicate<Transaction<ClusterState, ClusterChange, Effect>>>();
     for (FileChange change : request.getChangesList()) {
       Optional<HandoverReport> handover = HandoverReport.of(change);
       if (handover.isPresent()) {
-        recordings.add(transaction -> handover.get().record(transaction, server));
+        recordings.add(
+            transaction -> {
+              lost.closed(transaction.state(), server, handover.get());
+              return handover.get().record(transaction, server);
+            });
       } else {
         FileReport report = FileReport.of(change);
         reports.add(report);
@@ -252,9 +264,29 @@ public final class MembershipService {
           FileReport.checkAll(reports, server, transaction.state());
           var reply = RecordFilesReply.newBuilder();
           recordings.forEach(it -> reply.addRecorded(it.test(transaction)));
+          request
+              .getClosedList()
+              .forEach(it -> lost.closed(transaction.state(), server, HandoverReport.of(it)));
           request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
           return reply.build();
         });
+  }
+
+  private CompletableFuture<RecordFilesReply> recordOpens(
+      IncarnationId server, List<OpenedEpoch> opens) {
+    return engine
+        .transact(
+            transaction ->
+                opens.stream().filter(it -> !lost.opened(transaction, server, it)).toList())
+        .thenApply(
+            waiting -> {
+              if (!waiting.isEmpty()) {
+                throw Status.ABORTED
+                    .withDescription("a lost open awaits earlier reports")
+                    .asRuntimeException();
+              }
+              return RecordFilesReply.getDefaultInstance();
+            });
   }
 
   /** Servers repeat themselves, so most of what they say here is known. */

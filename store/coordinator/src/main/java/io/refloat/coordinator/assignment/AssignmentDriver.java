@@ -34,6 +34,7 @@ public final class AssignmentDriver {
 
   private final Term term;
   private final FailureDetector detector;
+  private final PlacementGate gate;
   private final LeaseExpiries leases;
   private final PendingCommands pending;
   private final SlowOpenPolicy slowOpens;
@@ -46,6 +47,7 @@ public final class AssignmentDriver {
   private final Reassigner reassigner;
   private final Handovers handovers;
   private final Set<ShardId> resting = new HashSet<>();
+  private final Set<ShardId> awaitingGate = new LinkedHashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
 
   public AssignmentDriver(
@@ -57,6 +59,7 @@ public final class AssignmentDriver {
       WalSplitPlanner tails) {
     this.term = term;
     this.detector = detector;
+    this.gate = gate;
     this.leases = leases;
     this.pending = new PendingCommands(loads);
     this.slowOpens = new SlowOpenPolicy(term, pending, detector);
@@ -110,6 +113,10 @@ public final class AssignmentDriver {
 
   /** Does what was waiting for a server, or for time to pass. */
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    if (!gate.isShut()) {
+      changed.addAll(awaitingGate);
+      awaitingGate.clear();
+    }
     crashCounts.clearDue(transaction);
     flushes.rollBackDue(transaction);
     unplaced.place(transaction);
@@ -191,7 +198,11 @@ public final class AssignmentDriver {
     }
     if (shard.goal() instanceof TargetState.OpenOn(var server)
         && isFit(transaction.state(), server)) {
-      transaction.change(new ClusterChange.ShardsAssigned(server, List.of(shard.id())));
+      if (gate.isShut()) {
+        awaitingGate.add(shard.id());
+      } else {
+        transaction.change(new ClusterChange.ShardsAssigned(server, List.of(shard.id())));
+      }
       return false;
     }
     unplaced.add(shard.id());

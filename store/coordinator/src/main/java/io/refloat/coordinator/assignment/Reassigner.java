@@ -89,7 +89,8 @@ public final class Reassigner {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       Consumer<Transaction<ClusterState, ClusterChange, Effect>> work) {
-    CompletableFuture<?> planned = planner.planned(server);
+    CompletableFuture<?> planned =
+        CompletableFuture.allOf(planner.planned(server), gate.rollCall());
     if (planned.isDone()) {
       work.accept(transaction);
     } else {
@@ -109,7 +110,10 @@ public final class Reassigner {
     var logged = new LoggedState(state, transaction.unapplied());
     FencedWalState log = state.manifests().tailOf(dead, spans);
     HeirPlan plan = planner.take(dead, logged).orElse(null);
-    if (plan == null || !logged.needsFence(dead) || log.tailBytes() > LONGEST_TAIL_BYTES) {
+    if (plan == null
+        || gate.isShut()
+        || !logged.needsFence(dead)
+        || log.tailBytes() > LONGEST_TAIL_BYTES) {
       return false;
     }
     transaction.change(

@@ -88,6 +88,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 44 -> new ClusterChange.TableRetired(in.table());
       case 45 -> new ClusterChange.TableRemoved(in.table());
       case 60 -> new ClusterChange.ShardWanted(in.shardId(), in.goal());
+      case 69 -> new ClusterChange.LastEpochSet(in.number());
       case 61 -> new ClusterChange.ShardsAssigned(in.server(), in.list(StateDecoder::shardId));
       case 62 ->
           new ClusterChange.ShardsAdvanced(in.choice(ADVANCES), in.list(StateDecoder::shardId));
@@ -194,6 +195,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
           out.number(61).server(server).list(shards, StateEncoder::shardId);
       case ClusterChange.ShardsAdvanced(var advance, var shards) ->
           out.number(62).choice(advance, ADVANCES).list(shards, StateEncoder::shardId);
+      case ClusterChange.LastEpochSet(long epoch) -> out.number(69).number(epoch);
       case ClusterChange.ShardHandedOver(var shard, var edits) ->
           out.number(68)
               .bytes(

@@ -8,6 +8,8 @@ import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -16,6 +18,8 @@ import java.util.stream.Collectors;
  */
 public final class PlacementGate {
   private final FailureDetector detector;
+  private final CompletableFuture<?> rollCall;
+  private final BooleanSupplier isShut;
 
   /** How long to wait for one more server after the latest has come. */
   private final Duration stragglers;
@@ -25,9 +29,25 @@ public final class PlacementGate {
   private int mostPresent;
   private long lastArrivalNanos;
 
-  public PlacementGate(FailureDetector detector, Timeouts timeouts) {
+  public PlacementGate(
+      FailureDetector detector,
+      Timeouts timeouts,
+      CompletableFuture<?> rollCall,
+      BooleanSupplier isShut) {
+    this.rollCall = rollCall;
+    this.isShut = isShut;
     this.stragglers = timeouts.stall();
     this.detector = detector;
+  }
+
+  /** Completes once the servers have said what earlier coordinators gave them. */
+  public CompletableFuture<?> rollCall() {
+    return rollCall;
+  }
+
+  /** Whether no shard at all may be assigned, as before the end of the roll call. */
+  public boolean isShut() {
+    return isShut.getAsBoolean();
   }
 
   /** The servers among which to place shards, or none if it is better to wait. */
@@ -48,7 +68,7 @@ public final class PlacementGate {
               && !areMostVeteransAmong(present)
               && nowNanos - lastArrivalNanos < stragglers.toNanos();
     }
-    return gathering ? List.of() : present;
+    return gathering || isShut() ? List.of() : present;
   }
 
   private void beginGathering(ClusterState state) {

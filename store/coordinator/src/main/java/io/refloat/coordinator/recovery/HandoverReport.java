@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.control.ClosedEpoch;
 import io.refloat.protocol.control.FileChange;
 import java.util.Optional;
 
@@ -21,6 +22,14 @@ public record HandoverReport(ShardId shard, AssignmentEpoch epoch, ByteString ed
       throw new IllegalArgumentException(
           "a shard hands over at most " + Limits.MAX_HANDOVER_BYTES + " bytes");
     }
+  }
+
+  /** Of a shard whose files have all of its edits. */
+  public static HandoverReport of(ClosedEpoch message) {
+    return new HandoverReport(
+        new ShardId(message.getShardId()),
+        new AssignmentEpoch(message.getEpoch()),
+        ByteString.EMPTY);
   }
 
   /** Empty if the message is a {@link FileReport}. */

@@ -169,6 +169,9 @@ public sealed interface ClusterChange {
    */
   record ShardHandedOver(ShardId shard, ByteString edits) implements OfShards {}
 
+  /** The next epoch follows this one. For those that were given out by records which are lost. */
+  record LastEpochSet(long epoch) implements OfShards {}
+
   /** Replaces a shard at rest by two, which refer to all of its contents. */
   record ShardSplit(ShardId parent, RowKey key) implements OfShards {}
 

@@ -317,6 +317,10 @@ public final class ClusterState {
     return new ShardId(++lastShard);
   }
 
+  void setLastEpoch(long epoch) {
+    lastEpoch = epoch;
+  }
+
   AssignmentEpoch nextEpoch() {
     return new AssignmentEpoch(++lastEpoch);
   }

@@ -23,6 +23,7 @@ record ShardChanges(ClusterState state) {
       case ShardsAdvanced(var advance, var ids) ->
           ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
       case ClusterChange.ShardHandedOver(var id, var edits) -> handOver(state.shard(id), edits);
+      case ClusterChange.LastEpochSet(long epoch) -> state.setLastEpoch(epoch);
       case ShardSplit(var parent, var key) -> split(atRest(parent), key);
       case ShardsMerged(var lower, var upper) -> merge(atRest(lower), atRest(upper));
       case ClusterChange.FileMoved(var id, var path, var locator) -> {

@@ -109,6 +109,7 @@ public final class CommandHandler {
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<CommandOutcome>>();
     var openings = new Openings(request);
+    long generation = request.getTo().getGeneration();
     for (ShardCommand command : request.getCommandsList()) {
       results.add(
           switch (command.getKindCase()) {
@@ -116,9 +117,13 @@ public final class CommandHandler {
             case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
             case COMPACT -> compact(command);
-            case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
+            case CLOSE ->
+                command.getClose().getDiscard() ? discard(command) : close(command, generation);
             case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
           });
+    }
+    if (!openings.commands.isEmpty()) {
+      host.reports().opened(openings.commands, generation);
     }
     opener.open(openings.shards);
     closedEpochs.headSet(opensSettledBelow).clear();
@@ -158,6 +163,7 @@ public final class CommandHandler {
     var shard = new HostedShard(assignment, schema, host);
     shards.add(shard);
     openings.shards.add(shard);
+    openings.commands.add(command);
     return shard.opened();
   }
 
@@ -196,20 +202,28 @@ public final class CommandHandler {
         : shard.requestCompaction(command.getCompact().getRequest());
   }
 
-  private CompletableFuture<CommandOutcome> close(ShardCommand command) {
+  private CompletableFuture<CommandOutcome> close(ShardCommand command, long generation) {
     if (discardedEpochs.contains(command.getEpoch())) {
       return failed("the shard has been discarded");
     }
     closedEpochs.add(command.getEpoch());
     HostedShard shard = addressedBy(command);
     if (shard == null) {
-      return completedFuture(CommandOutcome.DONE); // never opened, or closed cleanly before
+      // It was never opened, or closed cleanly before.
+      return host.reports().owes(generation, command.getEpoch())
+          ? failed("the epoch's last reports have yet to be repeated")
+          : completedFuture(CommandOutcome.DONE);
     }
     if (shard.leaveIfNeverServed("the epoch has been closed")) {
       shards.remove(shard);
       return completedFuture(CommandOutcome.DONE);
     }
-    return shard.close(command.getClose().getMayHandOver(), () -> shards.remove(shard));
+    return shard.close(
+        command.getClose().getMayHandOver(),
+        () -> {
+          shards.remove(shard);
+          host.reports().closed(command, generation);
+        });
   }
 
   private CompletableFuture<CommandOutcome> discard(ShardCommand command) {
@@ -244,6 +258,7 @@ public final class CommandHandler {
   /** The shards that one request begins to open, and the dead logs that they share. */
   private static final class Openings {
     final List<HostedShard> shards = new ArrayList<>();
+    final List<ShardCommand> commands = new ArrayList<>();
     private final CommandRequest request;
     private final Map<Long, FencedWal> deadLogs = new HashMap<>();
 

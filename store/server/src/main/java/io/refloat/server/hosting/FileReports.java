@@ -6,6 +6,7 @@ import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.OpenSources;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.ListShardFilesReply;
 import io.refloat.protocol.control.ListShardFilesRequest;
@@ -14,6 +15,7 @@ import io.refloat.protocol.control.MovedFile;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.control.ShardCommand;
 import io.refloat.server.lifecycle.Lifetime;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -53,11 +56,17 @@ public final class FileReports {
   private final Duration callTimeout;
   private final Lifetime lifetime;
   private final Signal work;
+  private final BooleanSupplier mayRepeatCommands;
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
   private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
 
   public FileReports(
-      long incarnation, ActiveCoordinator coordinator, Duration callTimeout, Lifetime lifetime) {
+      long incarnation,
+      ActiveCoordinator coordinator,
+      Duration callTimeout,
+      Lifetime lifetime,
+      BooleanSupplier mayRepeatCommands) {
+    this.mayRepeatCommands = mayRepeatCommands;
     this.callTimeout = callTimeout;
     this.incarnation = incarnation;
     this.coordinator = coordinator;
@@ -76,7 +85,8 @@ public final class FileReports {
 
   /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
   public boolean record(RecordManifestRequest manifest) throws InterruptedException {
-    return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest).getRecorded();
+    return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest, List.of())
+        .getRecorded();
   }
 
   /** Blocks, and tries only once: an open that fails is sent again. */
@@ -90,11 +100,57 @@ public final class FileReports {
     coordinator.call(MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
   }
 
+  /** Keeps opens that a generation has ordered, for its successor. Never blocks. */
+  void opened(List<ShardCommand> opens, long generation) {
+    keepForSuccessor(
+        generation,
+        request ->
+            opens.forEach(
+                it ->
+                    request
+                        .addOpenedBuilder()
+                        .setShardId(it.getShardId())
+                        .setEpoch(it.getEpoch())
+                        .setSources(OpenSources.fingerprint(it.getOpen()))));
+  }
+
+  /** The same for a close, once all of its epoch's edits are recorded. */
+  void closed(ShardCommand close, long generation) {
+    keepForSuccessor(
+        generation,
+        it -> it.addClosedBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch()));
+  }
+
+  /** Whether that generation has yet to hear again what an earlier one recorded of the epoch. */
+  boolean owes(long generation, long epoch) {
+    return recent.stream()
+        .anyMatch(it -> it.generation().get() < generation && it.epochs().contains(epoch));
+  }
+
+  private void keepForSuccessor(long generation, Consumer<RecordFilesRequest.Builder> news) {
+    if (mayRepeatCommands.getAsBoolean()) {
+      Supplier<CompletableFuture<?>> call =
+          () -> {
+            var request = RecordFilesRequest.newBuilder().setIncarnation(incarnation);
+            news.accept(request);
+            return coordinator.call(
+                MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
+          };
+      keep(call, List.of(), generation);
+    }
+  }
+
+  private void keep(
+      Supplier<? extends CompletableFuture<?>> call, List<Long> epochs, long generation) {
+    recent.add(
+        new Recorded(call, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
+  }
+
   /** The coordinator has outlived what it recorded before then, so storage knows of that too. */
   public void settledBefore(long nanos) {
     long generation = coordinator.generation();
     recent.removeIf(it -> it.generation().get() == generation && it.nanos() - nanos < 0);
-    if (recent.stream().anyMatch(it -> it.generation().get() != generation)) {
+    if (recent.stream().anyMatch(it -> it.generation().get() < generation)) {
       work.raise();
     }
   }
@@ -133,17 +189,20 @@ public final class FileReports {
             .setIncarnation(incarnation)
             .addAllChanges(batch.stream().map(Report::change).toList())
             .build();
-    return sendUntilAnswered(MembershipGrpc.getRecordFilesMethod(), request);
+    return sendUntilAnswered(
+        MembershipGrpc.getRecordFilesMethod(),
+        request,
+        batch.stream().map(it -> it.change().getEpoch()).toList());
   }
 
-  private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request)
+  private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request, List<Long> epochs)
       throws InterruptedException {
     Supplier<CompletableFuture<R>> call = () -> coordinator.call(method, request, callTimeout);
     while (true) {
       long generation = repeatToSuccessor();
       try {
         R reply = callUntilAnswered(call);
-        recent.add(new Recorded(call, lifetime.environment().nanos(), new AtomicLong(generation)));
+        keep(call, epochs, generation);
         return reply;
       } catch (ExecutionException e) {
         if (generation == coordinator.generation()) {
@@ -158,7 +217,7 @@ public final class FileReports {
   private long repeatToSuccessor() throws InterruptedException {
     long generation = coordinator.generation();
     for (Recorded report : recent) {
-      if (report.generation().get() != generation) {
+      if (report.generation().get() < generation) {
         try {
           callUntilAnswered(report.call());
         } catch (ExecutionException e) {
@@ -190,7 +249,10 @@ public final class FileReports {
   }
 
   private record Recorded(
-      Supplier<? extends CompletableFuture<?>> call, long nanos, AtomicLong generation) {}
+      Supplier<? extends CompletableFuture<?>> call,
+      List<Long> epochs,
+      long nanos,
+      AtomicLong generation) {}
 
   private record Report(FileChange change, Consumer<Boolean> answer) {}
 }

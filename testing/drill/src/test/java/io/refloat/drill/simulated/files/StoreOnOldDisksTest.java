@@ -1,5 +1,8 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.client.Scan;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -158,6 +161,67 @@ class StoreOnOldDisksTest {
 
           assertThat(store.connect(ClientOptions.DEFAULT).admin().losses(false).getFirstList())
               .anyMatch(it -> it.getPath().startsWith("assignments/"));
+        });
+  }
+
+  /** A large write is flushed as the shard closes, and a small one handed over. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300_000})
+  void aShardWhoseMoveWasUndoneServesAgainWithEveryWrite(int bytes) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          loseTheRecordsOf(
+              () -> {
+                client.table("t").write(RowChange.of("before").put("f", "q", "x".repeat(bytes)));
+                client
+                    .admin()
+                    .run(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
+                client.table("t").write(RowChange.of("after").put("f", "q", "x"));
+              },
+              simulation,
+              store,
+              client);
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          List<String> rows = List.of("old", "before", "after");
+          assertThat(rows).allMatch(row -> other.table("t").get(row).isPresent());
+          abandonTheOnlyLoss(simulation, other, "assignments/");
+          store.host(next).kill();
+          assertThat(rows).allMatch(row -> other.table("t").get(row).isPresent());
+        });
+  }
+
+  /** The log goes back to one moment of the move or another, and a new table wants an epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34})
+  void soDoesOneWhoseMoveWasUndoneInPart(int millis) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          holdLengthsBack(store);
+          long move = client.admin().submit(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
+          var writes = new ArrayList<CompletableFuture<?>>();
+          for (int i = 0; i < millis; i++) {
+            writes.add(client.table("t").writeAsync(RowChange.of("r" + i).put("f", "q", "x")));
+            simulation.driver().sleep(Duration.ofMillis(1));
+          }
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
+          loseTheRecordsOf(
+              () -> {
+                client.admin().await(move);
+                writes.forEach(CompletableFuture::join);
+                client.table("t").write(RowChange.of("after").put("f", "q", "x"));
+                simulation.driver().start("create", () -> other.admin().run(create));
+              },
+              simulation, store, client);
+
+          assertThat(other.table("t").scan(Scan.all())).hasSize(millis + 2);
+          store.host(next).kill();
+          assertThat(other.table("t").scan(Scan.all())).hasSize(millis + 2);
         });
   }
 

@@ -1,0 +1,220 @@
+package io.refloat.coordinator.recovery;
+
+import com.google.protobuf.ByteString;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.ClusterChange.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.ServerState;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.ShardState;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.OpenSources;
+import io.refloat.protocol.control.OpenedEpoch;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes up for opens and closes that servers have obeyed, and whose records the procedure log has
+ * lost. That takes several old disks: journal/bugs/undone-move-left-its-shard-offline.md. For the
+ * core's thread.
+ *
+ * <p>An open is adopted once the shard's contents are just what it began with. Its former owner had
+ * then closed it, and has nothing more to report.
+ */
+public final class LostAssignments {
+  private final Term term;
+  private final Set<IncarnationId> unheard = new HashSet<>();
+  private final CompletableFuture<Boolean> rollCall = new CompletableFuture<>();
+
+  /** Whether each has been adopted. */
+  private final TreeMap<Long, Boolean> lostEpochs = new TreeMap<>();
+
+  /** They are kept back, since the rows may have gone to the children of a lost split or merge. */
+  private final Map<ShardId, HandoverReport> lostCloses = new LinkedHashMap<>();
+
+  private long beganNanos;
+  private long lossFoundNanos;
+  private boolean isMending;
+
+  /** The last epoch that was given out by a record which is in the log. */
+  private long givenThrough;
+
+  public LostAssignments(Term term) {
+    this.term = term;
+  }
+
+  public void begin(ClusterState state) {
+    beganNanos = term.nanos();
+    state.servers().latest().stream()
+        .filter(it -> it.stage() == ServerState.Stage.LIVE)
+        .forEach(it -> unheard.add(it.incarnation()));
+    endRollCallIfDue(state);
+  }
+
+  /** Completes once every server has told of its highest epoch, or has had the time to. */
+  public CompletableFuture<?> rollCall() {
+    return rollCall;
+  }
+
+  /** Whether no shard may be assigned, since it or its epoch may be in use. */
+  public boolean holdsBack() {
+    return !rollCall.isDone() || isMending;
+  }
+
+  public void heard(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      long highestEpoch) {
+    noteIfLost(transaction, highestEpoch);
+    if (unheard.remove(server)) {
+      endRollCallIfDue(transaction.state());
+    }
+  }
+
+  /** Takes in a close, with no edits unless they were handed over. */
+  public void closed(ClusterState state, IncarnationId server, HandoverReport close) {
+    if (isActiveIn(state)
+        && stillOpen(state, close).filter(it -> it.server().equals(server)).isPresent()) {
+      beginMending(state);
+      // The word that it has closed follows its handover.
+      lostCloses.merge(
+          close.shard(), close, (old, next) -> old.epoch().equals(next.epoch()) ? old : next);
+    }
+  }
+
+  /** False if the server is to tell of it again, before it reports anything of that epoch. */
+  public boolean opened(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      OpenedEpoch open) {
+    ClusterState state = transaction.state();
+    noteIfLost(transaction, open.getEpoch());
+    if (!isMending || lostEpochs.getOrDefault(open.getEpoch(), true)) {
+      return true;
+    }
+    ShardState shard = state.findShard(new ShardId(open.getShardId())).orElse(null);
+    if (shard == null
+        || shard.phase() == Phase.RECOVERING
+        || state
+            .servers()
+            .find(server)
+            .filter(it -> it.stage() == ServerState.Stage.LIVE)
+            .isEmpty()) {
+      return false;
+    }
+    // If a later one was adopted first, this one had changed nothing.
+    if (shard.epoch().value() < open.getEpoch()) {
+      if (sourcesOnceClosed(shard) != open.getSources()) {
+        return false;
+      }
+      close(transaction, shard);
+      long last = Math.max(state.counters().epoch(), open.getEpoch());
+      transaction.change(new ClusterChange.LastEpochSet(open.getEpoch() - 1));
+      transaction.change(new ClusterChange.ShardsAssigned(server, List.of(shard.id())));
+      transaction.change(new ClusterChange.LastEpochSet(last));
+    }
+    lostEpochs.put(open.getEpoch(), true);
+    return true;
+  }
+
+  public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    endRollCallIfDue(state);
+    if (!isMending || !hasPassed(term.timeouts().giveUp(), lossFoundNanos)) {
+      return;
+    }
+    isMending = false;
+    if (lostEpochs.containsValue(false)) {
+      long last = Math.max(state.counters().epoch(), lostEpochs.lastKey());
+      transaction.change(new ClusterChange.LastEpochSet(last));
+    } else if (unheard.isEmpty()) {
+      lostCloses
+          .values()
+          .forEach(it -> stillOpen(state, it).ifPresent(shard -> close(transaction, shard)));
+    }
+  }
+
+  private void noteIfLost(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, long epoch) {
+    ClusterState state = transaction.state();
+    ReceiptChecker.checkEpoch(transaction, epoch);
+    if (isActiveIn(state) && epoch > (isMending ? givenThrough : state.counters().epoch())) {
+      beginMending(state);
+      lostEpochs.putIfAbsent(epoch, false);
+    }
+  }
+
+  private void beginMending(ClusterState state) {
+    if (!isMending) {
+      isMending = true;
+      lossFoundNanos = term.nanos();
+      givenThrough = state.counters().epoch();
+    }
+  }
+
+  private void endRollCallIfDue(ClusterState state) {
+    if (!rollCall.isDone()
+        && (!isActiveIn(state)
+            || unheard.stream().noneMatch(state.servers()::isLiving)
+            || hasPassed(term.timeouts().late(), beganNanos))) {
+      rollCall.complete(true);
+    }
+  }
+
+  private long sourcesOnceClosed(ShardState shard) {
+    ShardState closed = lastEditsOf(shard).isEmpty() ? shard : shard.withEditsIn(shard.server(), 0);
+    return OpenSources.fingerprint(StateWire.open(closed, Duration.ZERO));
+  }
+
+  private void close(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, ShardState shard) {
+    if (!shard.assignment().hasLivingOwner()) {
+      return;
+    }
+    if (shard.phase() != Phase.CLOSING) {
+      transaction.change(new ClusterChange.ShardsAdvanced(Advance.CLOSING, List.of(shard.id())));
+    }
+    ByteString edits = lastEditsOf(shard);
+    transaction.change(
+        edits.isEmpty()
+            ? new ClusterChange.ShardsAdvanced(Advance.CLOSED, List.of(shard.id()))
+            : new ClusterChange.ShardHandedOver(shard.id(), edits));
+  }
+
+  private ByteString lastEditsOf(ShardState shard) {
+    HandoverReport close = lostCloses.get(shard.id());
+    return close != null
+            && close.epoch().equals(shard.epoch())
+            && shard.assignment().hasLivingOwner()
+        ? close.edits()
+        : ByteString.EMPTY;
+  }
+
+  private static Optional<ShardState> stillOpen(ClusterState state, HandoverReport close) {
+    return state
+        .findShard(close.shard())
+        .filter(it -> it.epoch().equals(close.epoch()))
+        .filter(it -> it.phase() == Phase.OPENING || it.phase() == Phase.OPEN);
+  }
+
+  private boolean hasPassed(Duration time, long sinceNanos) {
+    return term.nanos() - sinceNanos >= time.toNanos();
+  }
+
+  private static boolean isActiveIn(ClusterState state) {
+    return !ClusterVersion.V9.isAfter(state.version().active());
+  }
+}
