@@ -182,7 +182,7 @@ We looked for neighbouring cases:
   This call goes out as soon as the client hears of the new coordinator. Only restarted servers' answers wait for it, or every takeover would cost such clients a turn of the busy core.
 - For the procedure log only the coordinators need die, and then the *servers* know more. The reader lost the record of a flush, after which the server trimmed its log, and its shard could never be recovered, with nothing listed.
   A server now keeps each report of files or of a manifest until that coordinator has outlived it by a second, and otherwise repeats it to the next (`FileReports`). Reports were numbered already, so nothing is lost at all.
-  A lost move, split or merge cannot be repeated like that, since only the coordinator knew the rest of its record. Heartbeats carry a server's highest epoch, and one that the coordinator has never given out is listed as a loss. Such shards can stay offline.
+  A lost move, split or merge cannot be repeated like that, since only the coordinator knew the rest of its record. Heartbeats carry a server's highest epoch, and one that the coordinator has never given out is listed as a loss. From version 9 [a lost move is adopted](undone-move-left-its-shard-offline.md). After a lost split or merge, the shards can stay offline.
 
 `StoreOnOldDisksTest` rolls every disk back, under a writer, a reader and an operator. With the comparison taken out, each got the older answer. Its cases of a lost submission, flush and move each failed without their cure too.
 

@@ -195,12 +195,13 @@ class StoreOnOldDisksTest {
 
   /** The log goes back to one moment of the move or another, and a new table wants an epoch. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
   void soDoesOneWhoseMoveWasUndoneInPart(int millis) {
     withATable(
         1,
         (simulation, store, client) -> {
           String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          String owner = ownerOfTheShard(client);
           holdLengthsBack(store);
           long move = client.admin().submit(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
           var writes = new ArrayList<CompletableFuture<?>>();
@@ -215,7 +216,7 @@ class StoreOnOldDisksTest {
                 client.admin().await(move);
                 writes.forEach(CompletableFuture::join);
                 client.table("t").write(RowChange.of("after").put("f", "q", "x"));
-                simulation.driver().start("create", () -> other.admin().run(create));
+                simulation.driver().start("create", () -> submitBeforeItIsHeard(millis % 2 == 0 ? next : owner, create, simulation, other));
               },
               simulation, store, client);
 
@@ -279,6 +280,12 @@ class StoreOnOldDisksTest {
       store.kill(rack);
     }
     StoreOnFileService.COORDINATOR_RACKS.forEach(store::restart);
+  }
+
+  private static void submitBeforeItIsHeard(String server, OperationRequest operation, Simulation simulation, RefloatClient client) {
+    StoreOnFileService.COORDINATOR_RACKS.forEach(it -> simulation.links().reject(server, it));
+    client.admin().submit(operation);
+    simulation.driver().after(SECOND.dividedBy(2), simulation.links()::heal);
   }
 
   private static String ownerOfTheShard(RefloatClient client) {

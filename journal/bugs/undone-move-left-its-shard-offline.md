@@ -1,0 +1,29 @@
+# A shard whose move was undone stayed offline
+
+Id: K34, in the coordinators' log. Status: fixed for moves.
+
+Found by: a reader of [the page on old disks](two-old-disks-look-like-a-shorter-log.md#a-client-that-survives). The last two cases below were leads from reading the code.
+
+**How it showed.** The coordinators died, and their log lost its last records, while servers ran on.
+
+- The state named the old owner, which had closed the shard. It stayed offline, and what the new owner had acknowledged was lost.
+- If the log went back to the middle of the move, the old owner could answer the repeated close before it had repeated its handover.
+- A lost epoch could be given out again, or the shard to a third server, before the new owner's first heartbeat.
+
+**Cause.** Servers repeated their last reports of files to a new coordinator, but not what they had been ordered. And it gave out shards before it had heard them.
+
+**Fix.** From version 9, servers repeat their last opens and closes too, in order with their reports (`FileReports`). An open has a fingerprint of the files and edits that it began with.
+`LostAssignments` adopts it once the shard's contents have that fingerprint, which shows that the former owner has repeated everything. The loss is still listed, since other records may have gone with it.
+A new coordinator assigns nothing until every living server has shown its highest epoch, or for 1 s. If one is unknown, it assigns nothing for 7 s. A server confirms no repeated close while it owes reports of that epoch.
+
+| option | verdict |
+|---|---|
+| Record a repeated close at once | The parent of a lost split would open beside its children. So closes wait until every lost epoch is accounted for |
+| Begin each term's epochs far ahead | It needs no wait, but the sweep would take a lost epoch's files for strays |
+| Send no order until the catalog has the log's length | It adds up to a quarter of a second to each step, and an old catalog brings the fault back |
+
+**Tests.** In `StoreOnOldDisksTest`, `aShardWhoseMoveWasUndoneServesAgainWithEveryWrite` was seen to fail. `soDoesOneWhoseMoveWasUndoneInPart` takes the log back to one moment of the move after another, while either server is heard late.
+
+**Cost.** After a takeover, the first assignment waits for a round of heartbeats: up to 0.25 s, or 1 s if a server is silent.
+
+**What is left.** A lost split, merge or drop is only reported, since the rest of its record was known to the coordinator alone. So is a move whose new owner has died too.
