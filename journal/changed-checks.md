@@ -316,3 +316,8 @@ Neither change has been checked independently yet.
 
 - `ArchitectureTest` lets one method make a timed wait: `OfferedPage.Stage.get`, which only passes on the application's own.
 - `StoredFormatsTest` names version 9. Only the procedures' samples have changed.
+
+## Tables with a limit on age need no record of the time
+
+Three tests of `RunningTimeTest` demanded [the refusal that was the bug](bugs/no-record-of-the-time-stopped-tables.md), or that an expired cell still showed: `noCellIsHiddenThatAColdStartWouldBringBack…` and the two after it.
+With the same faults, they now demand that the cell is gone on time, stays gone through a cold start, and that the table takes writes. This has not been checked independently yet.

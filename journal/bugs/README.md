@@ -362,3 +362,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SR5, N31 | [One shard that could not open stopped all balancing](one-shard-stopped-all-balancing.md) | fixed |
 | PC17, OP14, N50, CL16 | [Operations completed when they should not have, or gave the wrong reason](outcomes-that-were-not-so.md) | fixed |
 | K34 (moves in the coordinators' log) | [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed |
+| SR4, N30 | [With no coordinator and no catalog, tables with a limit on age were refused](no-record-of-the-time-stopped-tables.md) | fixed |

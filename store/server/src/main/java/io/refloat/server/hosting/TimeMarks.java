@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Marks the running time in shared storage while no coordinator records it. A cold start goes on
  * from the last record or mark, so these limit how late it makes expiry. No request waits for a
- * mark, but expiry stops soon after the last one if further marks fail.
+ * mark or needs one, since horizons keep an expired cell from coming back.
  *
  * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks.
  */
@@ -45,10 +45,8 @@ public final class TimeMarks {
       host.lifetime().environment().sleep(timeouts.heartbeat());
       try {
         markIfDue();
-        host.clock().noteMarksFail(false);
       } catch (StorageException e) {
         log.debug("Cannot mark the time: {}", e.getMessage());
-        host.clock().noteMarksFail(true);
       }
     }
   }

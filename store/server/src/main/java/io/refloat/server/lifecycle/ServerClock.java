@@ -39,10 +39,10 @@ public final class ServerClock {
   private final ClockLimits limits;
   private final long process;
   private final AnchoredClock anchored;
-  private final RecordedTime recorded;
   private volatile Confirmed confirmed = new Confirmed(0, 0);
   private volatile boolean isOnlyMachine;
   private volatile long toldAt;
+  private volatile long durableMicros;
 
   /** How far the wall clock was ahead when a client's clock bore it out, or 0. */
   private volatile long borneOutMicros;
@@ -62,7 +62,6 @@ public final class ServerClock {
     var clocks = new ProcessClocks(environment);
     process = clocks.process();
     anchored = new AnchoredClock(clocks, machine, limits, TimeSteps.NONE);
-    recorded = new RecordedTime(timeouts);
     environment
         .metrics()
         .gauge(
@@ -86,14 +85,14 @@ public final class ServerClock {
 
   /**
    * The time by which cells expire. It runs past the confirmed one only as far as clocks may differ
-   * and still agree, and stands still if it cannot be recorded.
+   * and still agree.
    */
   public ClusterInstant expiry() {
     long gain = anchored.gain().unrecorded();
     LocalClock.State now = anchored.now();
     long last = confirmedIn(now);
     long leeway = confirmed.coldStarts() == now.steps().coldStarts() ? limits.agreement() : 0;
-    return instant(now, recorded.hold(Math.clamp(now.running(), last, last + leeway) - gain));
+    return instant(now, Math.clamp(now.running(), last, last + leeway) - gain);
   }
 
   /** Whether {@link #expiry} is near what this clock shows, gaps included. */
@@ -130,19 +129,14 @@ public final class ServerClock {
 
   /** The latest running time that is known to be recorded or marked, or 0. */
   public long durableMicros() {
-    return recorded.micros();
+    return durableMicros;
   }
 
   /** Takes in a running time that has been marked in storage after so many cold starts. */
   public synchronized void marked(long coldStarts, long runningMicros) {
     if (coldStarts == steps().coldStarts()) {
-      recorded.reached(runningMicros);
+      durableMicros = Math.max(durableMicros, runningMicros);
     }
-  }
-
-  /** Says whether the last try at marking the time in storage failed. */
-  public void noteMarksFail(boolean fail) {
-    recorded.setStuck(fail);
   }
 
   /** Under the lock, so that the gain goes with the steps. */
@@ -186,9 +180,9 @@ public final class ServerClock {
     isOnlyMachine = time.getOnlyMachine();
     anchored.setOnlyMachine(isOnlyMachine);
     if (steps.coldStarts() != old.steps().coldStarts()) {
-      recorded.forget();
+      durableMicros = 0;
     }
-    recorded.reached(time.getRecordedRunningMicros());
+    durableMicros = Math.max(durableMicros, time.getRecordedRunningMicros());
     // A new coordinator knows of no agreed time at first, but what had passed has passed.
     boolean goesOn = steps.count() == old.steps().count();
     agreedMicros = Math.max(goesOn ? agreedMicros : 0, time.getAgreedMicros());
@@ -271,8 +265,7 @@ public final class ServerClock {
     return now.isAnchored()
         && now.missed() == 0
         && confirmed.coldStarts() == now.steps().coldStarts()
-        && now.running() - confirmedIn(now) <= limits.period() + limits.drift()
-        && !isExpiryOverdue();
+        && now.running() - confirmedIn(now) <= limits.period() + limits.drift();
   }
 
   boolean isOnlyMachine() {
@@ -294,12 +287,6 @@ public final class ServerClock {
    */
   boolean mayStamp(LocalClock.State now) {
     return now.missed() <= limits.skew() || isOnlyMachine;
-  }
-
-  /** Whether expiry is so far behind that a cell would show for longer than is promised. */
-  boolean isExpiryOverdue() {
-    long running = anchored.now().running() - anchored.gain().unrecorded();
-    return running - recorded.hold(running) > 2 * limits.skew();
   }
 
   private void confirmUpTo(LocalClock.State now, long runningMicros) {

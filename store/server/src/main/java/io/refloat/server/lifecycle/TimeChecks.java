@@ -172,13 +172,13 @@ public final class TimeChecks {
                         .thenApply(Verdict::of)
                     : ofAFew);
     return new Check(
-        verdict.thenApply(it -> it == Verdict.CONFIRMED && !clock.isExpiryOverdue()),
+        verdict.thenApply(it -> it == Verdict.CONFIRMED),
         () -> verdict.join() != Verdict.UNKNOWN && clock.mayStamp(clock.anchored().now()),
         () -> YES);
   }
 
   private CompletableFuture<Verdict> askWitnesses() {
-    return witnesses.confirmClock().thenApply(Verdict::of);
+    return witnesses.confirm().thenApply(Verdict::of);
   }
 
   private CompletableFuture<Verdict> askWitnesses(
@@ -190,7 +190,7 @@ public final class TimeChecks {
       return completedFuture(Verdict.ALONE);
     }
     return witnesses
-        .confirmClock()
+        .confirm()
         .thenCompose(
             yes -> yes ? YES : log.awaitAppend().thenCompose(_ -> witnesses.confirmOrGiveUp()))
         .thenApply(yes -> yes ? Verdict.CONFIRMED : Verdict.ALONE);

@@ -153,9 +153,9 @@ public final class Witnesses implements AutoCloseable {
     return areGivenUp || clock.isOnlyMachine();
   }
 
-  /** Like {@link #confirmClock}, for a caller that has just found this machine's network up. */
+  /** Like {@link #confirm}, for a caller that has just found this machine's network up. */
   CompletableFuture<Boolean> confirmOrGiveUp() {
-    return confirmClock().whenComplete((yes, _) -> areGivenUp = !yes);
+    return confirm().whenComplete((yes, _) -> areGivenUp = !yes);
   }
 
   /** Whether the time was confirmed within a heartbeat, and nothing has put it in doubt since. */
@@ -177,11 +177,6 @@ public final class Witnesses implements AutoCloseable {
    * call began. Never blocks, and never fails.
    */
   CompletableFuture<Boolean> confirm() {
-    return confirmClock().thenApply(yes -> yes && !clock.isExpiryOverdue());
-  }
-
-  /** The same for timestamps alone, which need no record of the time. */
-  CompletableFuture<Boolean> confirmClock() {
     CompletableFuture<Boolean> round;
     boolean isDue;
     waits.increment();

@@ -502,15 +502,15 @@ class RunningTimeTest {
           cluster.machines.faultsOfStorage =
               Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
           cluster.sleep(ofSeconds(61));
-          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("confirmed or recorded");
+          assertThat(cluster.has("r")).isFalse();
           cluster.restartAfter(ofSeconds(1));
 
-          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.has("r")).isFalse();
         });
   }
 
   @Test
-  void norIsACellHiddenInTheSecondsBeforeSuchATableIsRefused() {
+  void norDoesOneComeBackThatExpiredInTheFirstSecondsOfThat() {
     run(
         3,
         ofSeconds(60),
@@ -521,13 +521,15 @@ class RunningTimeTest {
           cluster.machines.faultsOfStorage =
               Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
           cluster.sleep(ofMillis(3_700));
+          assertThat(cluster.has("r")).isFalse();
+          cluster.restartAfter(ofSeconds(1));
 
-          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.has("r")).isFalse();
         });
   }
 
   @Test
-  void whileTheTimeCannotBeRecordedNoExpiredCellIsShownAndOtherTablesAreServed() {
+  void whileTheTimeCannotBeRecordedNoExpiredCellIsShownAndAllTablesAreServed() {
     run(
         3,
         ofSeconds(30),
@@ -542,7 +544,9 @@ class RunningTimeTest {
               Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
           cluster.sleep(ofSeconds(36));
 
-          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("confirmed or recorded");
+          assertThat(cluster.has("r")).isFalse();
+          cluster.put("new");
+          assertThat(cluster.has("new")).isTrue();
           plain.write(RowChange.of("r").put("f", "q", "w"));
           assertThat(plain.get("r")).isPresent();
           cluster.machines.faultsOfStorage = Faults.NONE;
