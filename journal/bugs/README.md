@@ -363,3 +363,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC17, OP14, N50, CL16 | [Operations completed when they should not have, or gave the wrong reason](outcomes-that-were-not-so.md) | fixed |
 | K34 (moves in the coordinators' log) | [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed |
 | SR4, N30 | [With no coordinator and no catalog, tables with a limit on age were refused](no-record-of-the-time-stopped-tables.md) | fixed |
+| C4's fix | [A put from a slow clock waited 70 s for its refusal](slow-clock-waited-for-its-refusal.md) | fixed |

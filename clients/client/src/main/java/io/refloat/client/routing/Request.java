@@ -66,6 +66,10 @@ final class Request {
   /** Since its shard last changed. */
   int failures;
 
+  /** How many of its tries showed a clock that was far behind the cluster's time. */
+  int timesBehind;
+
+
   /** How often a server has refused it for its time on the way. */
   int timesHeldUp;
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every event happens in a turn of its {@link CombiningLock}.
  */
 public final class Router implements AutoCloseable {
+  private static final int MOST_TIMES_BEHIND = 3;
   private static final String DENIED = "permission denied: the certificate's role forbids this";
   private static final String ABANDONED = "its caller has given it up";
   private static final Duration TICK = Duration.ofMillis(5);
@@ -352,10 +353,10 @@ public final class Router implements AutoCloseable {
   }
 
   private static @Nullable Reason reasonToGiveUp(Request request, Refusal refusal) {
-    // Only the author can read its clock anew.
+    // One try may have been held up. But only the author can read its clock anew.
     if (refusal.getClockBehind()
         && request.body instanceof Change change
-        && change.getAuthorAheadMicros() < 0) {
+        && (change.getAuthorAheadMicros() < 0 || ++request.timesBehind == MOST_TIMES_BEHIND)) {
       return Reason.AUTHOR_BEHIND;
     }
     // Another client may have sent it, so it cannot be stamped anew.

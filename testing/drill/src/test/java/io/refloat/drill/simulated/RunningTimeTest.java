@@ -643,6 +643,22 @@ class RunningTimeTest {
         });
   }
 
+  @Test
+  void aPutFromASlowClockLearnsOfItsRefusalWithinSeconds() {
+    run(
+        1,
+        ofMinutes(3),
+        cluster -> {
+          SimulatedNode caller = cluster.simulation.driver();
+          caller.jumpClock(ofSeconds(-30));
+          long start = caller.nanos();
+
+          assertThatThrownBy(() -> cluster.putAged("r", Duration.ZERO))
+              .hasMessageContaining("s behind the cluster's time");
+          assertThat(caller.since(start)).isLessThan(ofSeconds(3));
+        });
+  }
+
   /** The steps are longer and shorter than the limit. The puts come before, in and after each. */
   @Test
   void aCellThatAClientStampedIsRefusedOrLastsItsLimitThoughAllClocksAreAhead() {
