@@ -14,12 +14,12 @@ Keep most machines' clocks right, start the nodes only once their clocks are set
 
 ## Why there is no cure
 
-In each case the cluster sees exactly what it sees in another, in which it must do what it does. Each has a test in `RunningTimeTest` that is expected to fail.
+In each case the cluster sees exactly what it sees in another, in which it must do what it does. The tests are in `RunningTimeTest`, and are expected to fail.
 
 | what happens | it looks just like | test |
 |---|---|---|
 | Most clocks are ahead at a cold start, or for over a minute. Timestamps are ahead, and stay so in the rows that were written, until the true time has caught up | A long outage, or clocks that have been mended. A row's timestamps cannot go back afterwards, or a later put would hide behind an earlier one | `aRowThatWasStampedAheadGetsTrueTimestampsOnceTheClockIsMended` |
-| After an outage no majority of right clocks is up. Timestamps are behind by its length, until there is one, or the operator vouches for the rest with `--trust-clocks` | A short outage, after which the machines that are up are ahead. To believe them would cause the case above, which does not heal | `halfOfTheMachinesGiveTrueTimestampsAfterAnOutage` |
+| After an outage no majority of right clocks is up, and [no writer shows one](#writers-clocks-had-no-say-c5). Timestamps are behind by its length, until there is one, or the operator vouches for the rest with `--trust-clocks` | A short outage, after which the machines that are up are ahead. To believe them would cause the case above, which does not heal | `butNotForAWriterWhoseClockDiffers` |
 | Most clocks are ahead, and the cluster is shown no clock that is right. A cell that brings a true timestamp expires early. That needs a client whose clock is ahead too and whose timestamps come from elsewhere, or a caller that shows no clock behind a gateway that is ahead, or `eca08f7b`'s client | Right clocks, and a load of data that is so much older. Every message and every clock reads the same in both, and there the put must be taken and its cell must expire. Wherever a clock that is shown disagrees, [the put is refused](#a-young-cell-was-acknowledged-and-expired-early-c4) | `aCellWithATrueTimestampOutlastsClocksThatAreAllAheadWithItsClients` |
 
 A fourth case was listed here: an expired cell showed again when most clocks went back, and that seemed the price of keeping new cells. The argument overlooked that old and new cells differ in their sequence. [Horizons](../decisions/horizons.md) cured it (`anExpiredCellStaysHiddenWhenAllClocksGoBack`).
@@ -78,7 +78,15 @@ The price is that one client or gateway whose clock is over 10 s slow gets error
 Tests: `RunningTimeTest` has `aCellThatOnlyItsClientTakesForYoungIsRefusedButOldDataIsNot`, `aCellThatAClientStampedIsRefusedOrLastsItsLimitThoughAllClocksAreAhead` and `noLimitOnAgeIsGivenWhileAllClocksAreAheadOfTheOperators`.
 The gateway's is `CallersClockTest.aPutThatWouldExpireSoonerThanItsCallerExpectsIsRefused`.
 
-C5 has no such part. With half of the machines up, two right clocks after a long outage send the same messages as two wrong ones after a short one.
+### Writers' clocks had no say (C5)
+
+We had argued that with half of the machines up, two right clocks after a long outage send the same messages as two wrong ones after a short one. A review at `67bf8071` saw that this left out the writer, whose clock is in every write.
+
+From version 9 the coordinator tells servers when its time is in doubt. A server then stamps by its wall clock, once a writer on another machine has shown the same time, and so have most machines that answer. It already did that after a suspension.
+We gave writers no vote on a step, since that is recorded for the whole cluster. A stamp that is ahead of the cluster's time expires nothing early.
+
+The cost is that rows are stamped ahead if the writer and most running machines are all ahead alike.
+`halfOfTheMachinesGiveTrueTimestampsAfterAnOutage` and `norAreTheyIfOneOfTheNewMachinesStaysAway` were seen to fail without it.
 
 ### A limit that comes after the cell (C4)
 

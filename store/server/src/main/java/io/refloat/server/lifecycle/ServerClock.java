@@ -41,6 +41,7 @@ public final class ServerClock {
   private final AnchoredClock anchored;
   private volatile Confirmed confirmed = new Confirmed(0, 0);
   private volatile boolean isOnlyMachine;
+  private volatile boolean isInDoubt;
   private volatile long toldAt;
   private volatile long durableMicros;
 
@@ -177,6 +178,7 @@ public final class ServerClock {
     }
     anchors.stream().filter(it -> it.process() != process).forEach(anchored::hold);
     toldAt = old.monotonic();
+    isInDoubt = time.getInDoubt();
     isOnlyMachine = time.getOnlyMachine();
     anchored.setOnlyMachine(isOnlyMachine);
     if (steps.coldStarts() != old.steps().coldStarts()) {
@@ -196,18 +198,18 @@ public final class ServerClock {
 
   /**
    * Takes in the {@link CarriedTime} of a client on another machine. Stamps that are ahead of the
-   * cluster's time expire nothing early, so they need not wait for a step.
+   * cluster's time expire nothing early, so they need not wait for a step. While that time is in doubt, no clock has carried it, and the client's wall clock will do.
    *
    * @return whether it bears out this wall clock, and those of other machines must be counted
    */
-  boolean compareWith(long seenMicros, long elapsedMicros) {
+  boolean compareWith(long seenMicros, long elapsedMicros, long wallMicros) {
     long now = now().micros();
     long ahead = environment.wallMicros() - now;
-    if (ahead > limits.skew()
-        && seenMicros <= now + limits.skew()
+    boolean isCarried = seenMicros <= now + limits.skew()
         && seenMicros >= now - CarriedTime.memory(limits)
-        && CarriedTime.bearsOut(
-            LongMath.saturatedAdd(seenMicros - now, elapsedMicros), ahead, limits)) {
+        && CarriedTime.bearsOut(LongMath.saturatedAdd(seenMicros - now, elapsedMicros), ahead, limits);
+    boolean isSeconded = isInDoubt && CarriedTime.bearsOut(LongMath.saturatedSubtract(wallMicros, now), ahead, limits);
+    if (ahead > limits.skew() && (isCarried || isSeconded)) {
       borneOutMicros = ahead;
       return !isWallShared();
     }

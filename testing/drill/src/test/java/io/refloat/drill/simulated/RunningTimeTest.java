@@ -139,7 +139,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
   void norAreTheyIfOneOfTheNewMachinesStaysAway() {
     givesTrueTimestampsAfterAMoveIfTheseStart(0, 1);
   }
@@ -614,7 +613,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
   void halfOfTheMachinesGiveTrueTimestampsAfterAnOutage() {
     run(
         4,
@@ -624,6 +622,25 @@ class RunningTimeTest {
           cluster.start(Duration.ZERO, 0, 1);
 
           assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "C5", failsWith = "expected: 0L but was: -")
+  void butNotForAWriterWhoseClockDiffers() {
+    run(
+        4,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(ofMinutes(1));
+          cluster.start(Duration.ZERO, 0, 1);
+          SimulatedNode desk = cluster.simulation.node("desk");
+          desk.jumpClock(ofHours(1));
+          Table table = cluster.machines.clientOn(desk).table("t");
+          table.write(RowChange.of("r").put("f", "q", "v"));
+
+          long stamp = table.get("r").orElseThrow().cells().getFirst().timestampMicros();
+          assertThat((stamp - cluster.simulation.driver().wallMicros()) / 1_000_000).isZero();
         });
   }
 
