@@ -357,6 +357,20 @@ class CommandTest {
         });
   }
 
+  /** Its log may have lost that flush, and it would then reopen the shard without it. */
+  @Test
+  void aCloseIsNotConfirmedToANewCoordinatorBeforeItsFlushIsRepeated() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          server.obey(shard.close());
+
+          var again = server.request(shard.close());
+          again.getToBuilder().setGeneration(2);
+          assertThat(server.command(again)).containsExactly(FAILED);
+        });
+  }
+
   @Test
   void aDeposedCoordinatorIsTurnedAway() {
     Testbed.runWithShard(

@@ -198,17 +198,22 @@ public final class ServerClock {
 
   /**
    * Takes in the {@link CarriedTime} of a client on another machine. Stamps that are ahead of the
-   * cluster's time expire nothing early, so they need not wait for a step. While that time is in doubt, no clock has carried it, and the client's wall clock will do.
+   * cluster's time expire nothing early, so they need not wait for a step. While that time is in
+   * doubt, no clock has carried it, and the client's wall clock will do.
    *
    * @return whether it bears out this wall clock, and those of other machines must be counted
    */
   boolean compareWith(long seenMicros, long elapsedMicros, long wallMicros) {
     long now = now().micros();
     long ahead = environment.wallMicros() - now;
-    boolean isCarried = seenMicros <= now + limits.skew()
-        && seenMicros >= now - CarriedTime.memory(limits)
-        && CarriedTime.bearsOut(LongMath.saturatedAdd(seenMicros - now, elapsedMicros), ahead, limits);
-    boolean isSeconded = isInDoubt && CarriedTime.bearsOut(LongMath.saturatedSubtract(wallMicros, now), ahead, limits);
+    boolean isCarried =
+        seenMicros <= now + limits.skew()
+            && seenMicros >= now - CarriedTime.memory(limits)
+            && CarriedTime.bearsOut(
+                LongMath.saturatedAdd(seenMicros - now, elapsedMicros), ahead, limits);
+    boolean isSeconded =
+        isInDoubt
+            && CarriedTime.bearsOut(LongMath.saturatedSubtract(wallMicros, now), ahead, limits);
     if (ahead > limits.skew() && (isCarried || isSeconded)) {
       borneOutMicros = ahead;
       return !isWallShared();

@@ -133,7 +133,8 @@ public final class TimeChecks {
   public Check ofWrite(boolean limitsAge, WriteRequest request, LogHolders log) {
     boolean vouchesForWall =
         request.getMachine() != machine
-            && clock.compareWith(request.getTimeSeenMicros(), request.getSinceSeenMicros(), request.getWallMicros());
+            && clock.compareWith(
+                request.getTimeSeenMicros(), request.getSinceSeenMicros(), request.getWallMicros());
     new WritersClocks(clock.anchored(), machine).compare(request);
     Check check = ofRunningTime(limitsAge, request, log);
     return vouchesForWall
