@@ -57,6 +57,9 @@ The third node did not have to be down. Once two restarted nodes had answered, a
 When all that have answered have restarted, a fence now waits a whole call's time (`--call-ms`, 3 s) for a node whose heartbeats arrive. `OldDisksTest.butNotWhileTheThirdNodeRunsOnASlowDisk` found five entries of six without that.
 It costs up to those 3 s for a fence, and only after two of a segment's nodes have restarted while the third is slow. A longer wait would let one slow disk, or one cut link, keep shards offline after every power cut.
 
+A review at `67bf8071` saw that 3 s left most of the 60 s unused. With no witness, the fence now asks such a node again for 12 s. `OldDisksTest.norWhileItsSyncTakesLongerThanACall` lost its sixth entry without that.
+A start can pay this twice, for the coordinators' log and the servers'. A node that is silent is still not waited for, since every start with a rack down would pay.
+
 ## What is left
 
 Take a log on the nodes A, B and C, and two histories. Both end with a power cut, straight after the last write, after which C's rack stays down.

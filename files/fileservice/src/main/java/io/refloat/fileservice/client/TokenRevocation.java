@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.grpc.Status;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
@@ -16,6 +17,9 @@ import java.util.function.Predicate;
 
 /** Destroys the tokens of one open segment, and hears what its copies hold. For one thread. */
 final class TokenRevocation {
+  /** A start fences the coordinators' log and then the servers', and both must fit in 60 s. */
+  private static final int CALLS_TO_A_SLOW_COPY = 4;
+
   private final NodeDirectory nodes;
   private final FenceCalls calls;
   private final Segment segment;
@@ -57,7 +61,7 @@ final class TokenRevocation {
       if (answer.isEmpty() && !left.isPositive()) {
         break;
       }
-      answer.ifPresentOrElse(this::take, this::askThoseThatAreBack);
+      answer.ifPresentOrElse(this::takeOrAskAgain, this::askThoseThatAreBack);
     }
     if (choice().filter(this::needsCopying).isPresent()) {
       awaited.values().forEach(nodes.health()::suspect);
@@ -101,6 +105,18 @@ final class TokenRevocation {
     }
   }
 
+  private void takeOrAskAgain(CompletionQueue.Answer<FileNodeInfo, RevokeReply> answer) {
+    Throwable failure = answer.failure();
+    if (failure != null
+        && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
+        && awaited.containsValue(answer.from())
+        && choice().filter(it -> it.witnesses() == 0).isPresent()) {
+      ask(answer.from());
+    } else {
+      take(answer);
+    }
+  }
+
   private List<Testimony> heard() {
     return List.copyOf(heard.values());
   }
@@ -126,7 +142,10 @@ final class TokenRevocation {
     }
     if (choice.witnesses() < 2 && !allSilent) {
       // Only this answer could show that the disks, or the one witness, have gone back in time.
-      return nodes.timeouts().call();
+      return nodes
+          .timeouts()
+          .call()
+          .multipliedBy(choice.witnesses() == 0 ? CALLS_TO_A_SLOW_COPY : 1);
     }
     if (choice.witnesses() == 0 || needsCopying(choice)) {
       // One more answer spares the fence a copy, or is slack beyond the fault model.

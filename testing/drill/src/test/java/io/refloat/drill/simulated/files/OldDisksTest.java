@@ -131,6 +131,25 @@ class OldDisksTest {
         });
   }
 
+  @Test
+  void norWhileItsSyncTakesLongerThanACall() {
+    run(
+        it -> {
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, Duration.ZERO);
+          it.status();
+          FileNodeHost third = it.service.fileNodes.getLast();
+          third.start();
+          it.driver.sleep(SECOND.dividedBy(2));
+          third.disk().setLatency(SECOND.multipliedBy(4));
+          it.driver.after(
+              SECOND.multipliedBy(5), () -> third.disk().setLatency(Duration.ofMillis(1)));
+          start(old);
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
   /** A sound catalog could have committed the length many times over in that time. */
   @Test
   void aWriteIsOnRecordAfterAQuarterOfASecond() {

@@ -1,8 +1,5 @@
 package io.refloat.drill.simulated.files;
 
-import io.refloat.client.Scan;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +11,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.StorageLayout;
@@ -25,11 +23,13 @@ import io.refloat.storage.SharedStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -203,7 +203,10 @@ class StoreOnOldDisksTest {
           String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
           String owner = ownerOfTheShard(client);
           holdLengthsBack(store);
-          long move = client.admin().submit(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
+          long move =
+              client
+                  .admin()
+                  .submit(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
           var writes = new ArrayList<CompletableFuture<?>>();
           for (int i = 0; i < millis; i++) {
             writes.add(client.table("t").writeAsync(RowChange.of("r" + i).put("f", "q", "x")));
@@ -216,9 +219,17 @@ class StoreOnOldDisksTest {
                 client.admin().await(move);
                 writes.forEach(CompletableFuture::join);
                 client.table("t").write(RowChange.of("after").put("f", "q", "x"));
-                simulation.driver().start("create", () -> submitBeforeItIsHeard(millis % 2 == 0 ? next : owner, create, simulation, other));
+                simulation
+                    .driver()
+                    .start(
+                        "create",
+                        () ->
+                            submitBeforeItIsHeard(
+                                millis % 2 == 0 ? next : owner, create, simulation, other));
               },
-              simulation, store, client);
+              simulation,
+              store,
+              client);
 
           assertThat(other.table("t").scan(Scan.all())).hasSize(millis + 2);
           store.host(next).kill();
@@ -282,7 +293,8 @@ class StoreOnOldDisksTest {
     StoreOnFileService.COORDINATOR_RACKS.forEach(store::restart);
   }
 
-  private static void submitBeforeItIsHeard(String server, OperationRequest operation, Simulation simulation, RefloatClient client) {
+  private static void submitBeforeItIsHeard(
+      String server, OperationRequest operation, Simulation simulation, RefloatClient client) {
     StoreOnFileService.COORDINATOR_RACKS.forEach(it -> simulation.links().reject(server, it));
     client.admin().submit(operation);
     simulation.driver().after(SECOND.dividedBy(2), simulation.links()::heal);
