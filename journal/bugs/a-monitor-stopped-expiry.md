@@ -8,8 +8,10 @@ Found by: an independent test of roles and limits at `67bf8071`.
 
 **Cause.** A lone node ages cells at the rate of its slowest client. The gateway showed it every caller's clock under its own certificate, and a reader could show its own directly.
 
-**Fix.** Nodes and gateways heed only the clocks of callers who may write, since those could keep a cell alive anyway. A reader's `Compare` is held and answered as before. To deny it would have had released clients call again after each reply, and raise the alert for denials.
+**Fix.** A gateway passes on only the clocks of callers who may read rows, as the nodes demand of their own callers. A node heeds a reader only while it stays connected.
 
-**Test.** `LowRolesTest.theStoppedClocksOfThoseWhoMayNotWriteKeepNoCellAlive` was seen to fail with the check of the role taken out.
+**A failed attempt.** At first only writers were heeded. A lone machine with a fast clock and none but readers then expired cells early, which the guarantees rule out.
 
-**Cost.** Under TLS, a lone machine with a fast clock and none but `read-only` clients now expires cells early, [as one with no client does](very-fast-clock-is-believed.md). A node cannot tell a sound reader beside its own fast clock from a false reader beside a sound one, so one of the two had to give way.
+**Tests.** In `LowRolesTest`, `aMonitorsStoppedClockKeepsNoCellAliveNorDoesAReadersPassingWord` was seen to fail with no check of the role, and `aConnectedReaderKeepsAFastClockFromExpiringACellEarly` under the first attempt.
+
+**What is left.** A connected reader can slow expiry on a lone machine. A sound reader beside a fast node sends the same messages, at the same times by that node's clock, as a false reader beside a sound one. Expiry is early in the first case or late in the second, and only late loses nothing.

@@ -9,7 +9,7 @@ Found by: an independent test of roles and limits at `67bf8071`.
 **Cause.** `ReceiptChecker` recorded any reader's word durably, for operations and for the ends of logs alike.
 
 **Fix.** A report counts as a loss only from a role that could have destroyed the data anyway: a writer for a log, and an admin for an operation. From others it is a *claim*. The caller's own requests fail as before. The coordinator logs its name, and `lost list` shows up to 64 claims for each name, apart from the losses. They fail no check.
-`lost abandon PATH` lets the caller go on. That path includes what was claimed, so accepting a false claim hides no later true loss of the same id.
+`lost abandon` lets the caller go on. At first `--all` left claims out, so a true reporter's requests went on failing after it; the test below failed for that too. A claim's path includes what was claimed, so accepting a false claim hides no later true loss of the same id.
 
 To ignore such callers was not built, since a reader may be the only witness. Nor was a bound on ids near the counter, since any id just past it would do as well.
 

@@ -15,11 +15,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Compares a server's or coordinator's clock with those of clients, while it is alone. */
 public record ClientClockService(AnchoredClock clock, Environment environment, Timeouts timeouts) {
-  /** A slow clock keeps cells from expiring, which only a writer could do anyway. */
-  public static boolean heedsCaller() {
-    return AccessControl.callerHas(AccessRole.READ_WRITE);
-  }
-
   /** Holds the call by this clock, so that a fast one is compared the more often. */
   public CompletableFuture<NodeReading> compare(CompareRequest request) {
     if (!clock.isAlone()) {
@@ -33,11 +28,11 @@ public record ClientClockService(AnchoredClock clock, Environment environment, T
     boolean isElsewhere =
         request.getMachine() == 0 || request.getMachine() != environment.machine();
     var reply = new CompletableFuture<NodeReading>();
-    if (!heedsCaller()) {
-      environment.after(timeouts.clockSkew(), () -> reply.complete(read()));
-      return reply;
-    }
-    if (isElsewhere && reading.isEmpty() && request.getWallMicros() != 0) {
+    // A reader counts only while it stays connected, and brings readings back.
+    if (isElsewhere
+        && reading.isEmpty()
+        && request.getWallMicros() != 0
+        && AccessControl.callerHas(AccessRole.READ_WRITE)) {
       var wall = new ClockGain.Source(ClockGain.Source.Kind.WALL_OF_MACHINE, request.getMachine());
       clock.gain().compareInPassing(wall, request.getWallMicros(), true);
     }

@@ -67,7 +67,7 @@ class LowRolesTest {
   }
 
   @Test
-  void theStoppedClocksOfThoseWhoMayNotWriteKeepNoCellAlive() {
+  void aMonitorsStoppedClockKeepsNoCellAliveNorDoesAReadersPassingWord() {
     var family = Family.named("f").withMaxAge(Duration.ofSeconds(5));
     admin.admin().run(OperationRequest.createTable("ageing", List.of(family), List.of()));
     Table table = admin.table("ageing");
@@ -99,6 +99,33 @@ class LowRolesTest {
     }
   }
 
+  /**
+   * To the server, this reader is a sound one beside its own clock, which is ten times too fast.
+   */
+  @Test
+  void aConnectedReaderKeepsAFastClockFromExpiringACellEarly() {
+    var family = Family.named("f").withMaxAge(Duration.ofSeconds(15));
+    admin.admin().run(OperationRequest.createTable("watched", List.of(family), List.of()));
+    Table table = admin.table("watched");
+    try (var reader = networkOf(READ_ONLY)) {
+      table.write(RowChange.of("r").put("f", "q", "v"));
+      var clock = CompareRequest.newBuilder().setMachine(8).setClient(8);
+      long end = System.nanoTime() + Duration.ofSeconds(17).toNanos();
+      while (System.nanoTime() - end < 0) {
+        clock.setMonotonicMicros(System.nanoTime() / 10_000);
+        clock.setLast(
+            reader
+                .call(
+                    addressOf(Role.SERVER),
+                    ClientClocksGrpc.getCompareMethod(),
+                    clock.build(),
+                    LONG)
+                .join());
+      }
+      assertThat(table.get("r")).isPresent();
+    }
+  }
+
   @Test
   void aReceiptThatItsCallerCouldNotHaveEarnedIsOnlyAClaim() throws Exception {
     assertThat(lostOf(READ_ONLY, NEVER_ISSUED, 300)).hasSize(300);
@@ -118,6 +145,9 @@ class LowRolesTest {
     assertThat(lostOf(READ_WRITE, 2 * NEVER_ISSUED, 1)).as("its caller goes on").isEmpty();
     assertThat(lostOf(NODE, 2 * NEVER_ISSUED, 1)).as("a true loss of that id").hasSize(1);
     assertThat(admin.admin().losses(false).getTotal()).isOne();
+
+    SecureGatewayTest.refloat(folder, "lost abandon --all --yes");
+    assertThat(lostOf(READ_ONLY, NEVER_ISSUED, 1)).as("a reader goes on too").isEmpty();
   }
 
   @Test

@@ -69,7 +69,6 @@ final class Request {
   /** How many of its tries showed a clock that was far behind the cluster's time. */
   int timesBehind;
 
-
   /** How often a server has refused it for its time on the way. */
   int timesHeldUp;
 

@@ -15,7 +15,8 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.VersionGate;
-import io.refloat.protocol.ClientClockService;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -94,7 +95,7 @@ public final class CallDispatcher {
   private void showClock(Metadata headers, @Nullable SocketAddress peer) {
     long micros = LateAttempts.beganMicros(headers);
     if (micros > 0
-        && ClientClockService.heedsCaller()
+        && AccessControl.callerHas(AccessRole.READ_ONLY)
         && peer instanceof InetSocketAddress caller) {
       long host = (long) caller.getHostString().hashCode() << Integer.SIZE | 1 << Character.SIZE;
       client.showCallersClock(host, micros);

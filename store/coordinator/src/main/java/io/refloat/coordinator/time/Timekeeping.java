@@ -141,7 +141,8 @@ public final class Timekeeping {
     isPollDue |= servers().heard(server, hasAnchor, agrees);
     ClusterTime.Builder time = clock().time().toBuilder();
     if (time.hasSteps()) {
-      time.setInDoubt(state.time().inDoubt() && !ClusterVersion.V9.isAfter(state.version().active()));
+      time.setInDoubt(
+          state.time().inDoubt() && !ClusterVersion.V9.isAfter(state.version().active()));
       servers().nameWitnesses(server, time.addAllAnchors(sharedAnchors));
       clock()
           .anchored()

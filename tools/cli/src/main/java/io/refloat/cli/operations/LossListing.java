@@ -57,7 +57,7 @@ public record LossListing(int total, List<File> files, List<Claim> claims) {
         %s
         Callers claim that these are lost, which their roles could not have written:
         %s
-        Only their own requests fail, until 'refloat lost abandon PATH'. If no disk went back in time, revoke them.\
+        Only their own requests fail, until 'refloat lost abandon'. If no disk went back in time, revoke them.\
         """
         .formatted(textOfFiles(lines), table);
   }

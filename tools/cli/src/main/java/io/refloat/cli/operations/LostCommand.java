@@ -6,6 +6,7 @@ import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +41,8 @@ public final class LostCommand {
       },
       footer = {"refloat lost abandon sorted/812/3 --yes", "refloat lost abandon --all --yes"})
   static final class Abandon extends OperationCommand {
+    private static final int MOST_PATHS = 10_000;
+
     @Parameters(paramLabel = "PATH", description = "As 'refloat lost list' shows it.")
     private List<String> paths = List.of();
 
@@ -63,7 +66,13 @@ public final class LostCommand {
       if (all) {
         var listing = LossListing.of(admin.losses(true));
         listing.shortfall().ifPresent(output()::note);
-        lost = listing.files().stream().map(LossListing.File::path).toList();
+        lost =
+            Stream.concat(
+                    listing.files().stream().map(LossListing.File::path),
+                    listing.claims().stream().map(LossListing.Claim::path))
+                .distinct()
+                .limit(MOST_PATHS)
+                .toList();
       }
       if (lost.isEmpty()) {
         throw new CommandFailure("no shard needs anything that is lost");
