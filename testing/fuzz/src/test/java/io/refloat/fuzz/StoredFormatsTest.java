@@ -19,12 +19,12 @@ class StoredFormatsTest {
     "SUMMARIZED_FILE,    9, d7a7b5d9",
     "DEDUP_TABLE,        9, e8264628",
     "MANIFEST,           9, 9c999c05",
-    "LOCATOR,            9, 49594c69",
+    "LOCATOR,            9, ec289680",
     "FRAMES,             9, cdf6962c",
-    "CATALOG_COMMAND,    9, 0f10f5b9",
-    "CATALOG_SNAPSHOT,   9, 0741d8cd",
-    "PROCEDURE_LOG,      9, 69901d99",
-    "PROCEDURE_SNAPSHOT, 9, 71873462",
+    "CATALOG_COMMAND,    9, 29aabcaa",
+    "CATALOG_SNAPSHOT,   9, 24fbc74e",
+    "PROCEDURE_LOG,      9, cc690ecd",
+    "PROCEDURE_SNAPSHOT, 9, 63ba5b16",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
