@@ -322,4 +322,4 @@ Neither change has been checked independently yet.
 Three tests of `RunningTimeTest` demanded [the refusal that was the bug](bugs/no-record-of-the-time-stopped-tables.md), or that an expired cell still showed: `noCellIsHiddenThatAColdStartWouldBringBack…` and the two after it.
 With the same faults, they now demand that the cell is gone on time, stays gone through a cold start, and that the table takes writes. This has not been checked independently yet.
 
-`StoredFormatsTest` has five new checksums since a new coordinator waits for heartbeats. No existing encoding changed with that.
+`StoredFormatsTest` has new checksums for the procedure log and snapshot, which came with the adoption of lost opens. No existing encoding changed with that.

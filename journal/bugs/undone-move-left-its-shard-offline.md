@@ -22,9 +22,9 @@ A new coordinator assigns nothing until every living server has shown its highes
 | Begin each term's epochs far ahead | It needs no wait, but the sweep would take a lost epoch's files for strays |
 | Send no order until the catalog has the log's length | It adds up to a quarter of a second to each step, and an old catalog brings the fault back |
 
-**Tests.** In `StoreOnOldDisksTest`, `aShardWhoseMoveWasUndoneServesAgainWithEveryWrite` was seen to fail. `soDoesOneWhoseMoveWasUndoneInPart` takes the log back to one moment of the move after another, while either server is heard late. With no wait for heartbeats, it lost a write at two moments of twenty.
+**Tests.** In `StoreOnOldDisksTest`, `aShardWhoseMoveWasUndoneServesAgainWithEveryWrite` was seen to fail. `soDoesOneWhoseMoveWasUndoneInPart` takes the log back to one moment of the move after another, while either server is heard late. With no wait for the servers, it lost a write at two moments of twenty.
 It never reached the repeated close, which has `CommandTest.aCloseIsNotConfirmedToANewCoordinatorBeforeItsFlushIsRepeated`.
 
-**Cost.** After a takeover, the first assignment waits for a round of heartbeats: up to 0.25 s, or 1 s if a server is silent.
+**Cost.** After a takeover, the first assignment waits for one call to each server, or 1 s if one is silent. At first it waited for their heartbeats, which broke two tests of how soon shards are back when the coordinator is lost with them.
 
 **What is left.** A lost split, merge or drop is only reported, since the rest of its record was known to the coordinator alone. So is a move whose new owner has died too, or whose shard has too many files for one message.

@@ -151,7 +151,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     ClusterState state = transaction.state();
     time.begin(state);
     receipts.begin(state);
-    lost.begin(state);
+    lost.begin(transaction);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.unsettled().forEach(this::touched);
@@ -178,6 +178,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       }
     }
     if (!changedServers.isEmpty()) {
+      lost.endRollCallIfDue(state);
       // A death's shards may all be back before the next tick.
       outages.sample(transaction);
     }

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.recovery;
 
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.Term;
@@ -15,6 +16,9 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.OpenSources;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.OpenedEpoch;
 import java.time.Duration;
 import java.util.HashSet;
@@ -56,12 +60,30 @@ public final class LostAssignments {
     this.term = term;
   }
 
-  public void begin(ClusterState state) {
+  /** Asks the servers, since their next heartbeats may be a quarter of a second away. */
+  public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
     beganNanos = term.nanos();
-    state.servers().latest().stream()
-        .filter(it -> it.stage() == ServerState.Stage.LIVE)
-        .forEach(it -> unheard.add(it.incarnation()));
+    for (ServerState server : state.servers().latest()) {
+      if (isActiveIn(state) && server.stage() == ServerState.Stage.LIVE) {
+        unheard.add(server.incarnation());
+        ask(server);
+      }
+    }
     endRollCallIfDue(state);
+  }
+
+  private void ask(ServerState server) {
+    term.call(
+        server,
+        HostingGrpc.getCommandMethod(),
+        CommandRequest.newBuilder().setTo(term.addressee(server.incarnation())).build(),
+        term.timeouts().call(),
+        (transaction, answer) -> {
+          if (answer instanceof CallResult.Replied(CommandReply reply)) {
+            heard(transaction, server.incarnation(), reply.getHighestEpoch());
+          }
+        });
   }
 
   /** Completes once every server has told of its highest epoch, or has had the time to. */
@@ -165,7 +187,8 @@ public final class LostAssignments {
     }
   }
 
-  private void endRollCallIfDue(ClusterState state) {
+  /** Call it whenever a server has died. */
+  public void endRollCallIfDue(ClusterState state) {
     if (!rollCall.isDone()
         && (!isActiveIn(state)
             || unheard.stream().noneMatch(state.servers()::isLiving)

@@ -69,6 +69,7 @@ public final class CommandHandler {
             .setTimeIsStale(request.getSchemasList().stream().anyMatch(schemas::awaitsTime))
             .setNowMicros(host.clock().expiry().micros())
             .setSteps(steps)
+            .setHighestEpoch(results.isEmpty() ? shards.highestEpoch() : 0)
             .setIsFull(isFull())
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
