@@ -194,7 +194,8 @@ public final class ClockGain {
 
     void compare(long micros, long reading, boolean isInPassing) {
       long silence = elapsed - heardAt;
-      long drift = silence / DRIFT_DIVISOR;
+      // By the slower clock, or a fast one would enlarge its own allowance.
+      long drift = new Bounds(0, silence).nearestTo(micros - shown) / DRIFT_DIVISOR;
       heardAt = elapsed;
       // So a false clock can at worst stop cells from ageing.
       shown = Math.max(shown, micros);
