@@ -10,29 +10,65 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row that has been fetched in part.
  *
- * @param columns how many have come whole
+ * @param last the latest of its cells to come, if any has
+ * @param begunColumns how many have come, whole or in part
  * @param pieces empty if they are returned as they come
  */
-record CutRow(ByteString key, RowPosition after, int columns, List<Row> pieces, long bytes) {
+record CutRow(
+    ByteString key,
+    RowPosition after,
+    @Nullable Cell last,
+    int begunColumns,
+    List<Row> pieces,
+    long bytes) {
+  /** Passing so many versions again costs a server about as much as a piece does. */
+  private static final int MANY_VERSIONS = 50_000;
+
   static CutRow of(@Nullable CutRow before, Row piece, ScanReply reply, boolean keepsPieces) {
-    int begun =
-        (int)
-            piece.cells().stream()
-                .map(it -> List.of(it.family(), it.qualifier()))
-                .distinct()
-                .count();
-    // A column that is cut is counted with the piece that ends it.
-    int columns =
-        (before == null ? 0 : before.columns)
-            + begun
-            - (reply.getCut().hasTimestampMicros() ? 1 : 0);
+    Cell last = before == null ? null : before.last;
+    int columns = before == null ? 0 : before.begunColumns;
+    for (Cell cell : piece.cells()) {
+      if (last == null
+          || !last.qualifier().equals(cell.qualifier())
+          || !last.family().equals(cell.family())) {
+        columns++;
+      }
+      last = cell;
+    }
     if (!keepsPieces) {
-      return new CutRow(piece.key(), reply.getCut(), columns, List.of(), 0);
+      return new CutRow(piece.key(), reply.getCut(), last, columns, List.of(), 0);
     }
     var pieces = new ArrayList<Row>(before == null ? List.of() : before.pieces);
-    pieces.add(piece);
-    long bytes = (before == null ? 0 : before.bytes) + reply.getSerializedSize();
-    return new CutRow(piece.key(), reply.getCut(), columns, pieces, bytes);
+    long bytes = before == null ? 0 : before.bytes;
+    if (!piece.cells().isEmpty()) {
+      pieces.add(piece);
+      bytes += reply.getSerializedSize();
+    }
+    return new CutRow(piece.key(), reply.getCut(), last, columns, pieces, bytes);
+  }
+
+  /** How many have come whole. One that is cut is counted with the piece that ends it. */
+  int columns() {
+    return begunColumns - (after.hasTimestampMicros() && !after.getNoneReturned() ? 1 : 0);
+  }
+
+  /**
+   * Whether the next piece is best read at this one's instant. At any other, the server must count
+   * the column's versions from the top.
+   */
+  boolean isDeepInAColumn() {
+    return after.getKeptVersionsList().stream().anyMatch(it -> it >= MANY_VERSIONS);
+  }
+
+  /** The same, but its rest is read as it is then. */
+  CutRow atAnyInstant() {
+    return new CutRow(
+        key,
+        after.toBuilder().clearEpoch().clearCounter().build(),
+        last,
+        begunColumns,
+        pieces,
+        bytes);
   }
 
   Row whole() {

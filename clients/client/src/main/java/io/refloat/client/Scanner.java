@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that is too large for one reply is fetched in pieces, all as of the first. If the server
  * can no longer do that, because the row has changed meanwhile, the row is begun again. All of that
- * has one timeout, unless the pieces are returned as they come. A scanner that is continued after
- * it keeps the pieces that it has.
+ * has one timeout, unless the pieces are returned as they come. A piece of which a filter leaves
+ * nothing renews it. A scanner that is continued after it keeps the pieces that it has.
  */
 public final class Scanner implements Iterable<Row> {
   private static final int MAX_PAGE_ROWS = 10_000;
@@ -60,6 +60,7 @@ public final class Scanner implements Iterable<Row> {
   private int failedTries;
   private boolean lastPageWasShort;
   private boolean returnsEmptyPages;
+  private boolean hasOneTimeout;
 
   /** A page moves the position when it arrives, so it is kept until the reader has its rows. */
   private @Nullable CompletableFuture<List<Row>> pending;
@@ -127,6 +128,12 @@ public final class Scanner implements Iterable<Row> {
             ? pending == null || pending.isCompletedExceptionally()
             : offer.fate() == OfferedPage.Fate.TAKEN;
     return Optional.ofNullable(isHandedOver ? position : positionOfPending);
+  }
+
+  /** For a get, which ends in its time however little of its row matches. Returns this one. */
+  Scanner withOneTimeout() {
+    hasOneTimeout = true;
+    return this;
   }
 
   /** The first rows that the reader does not have. Nobody else may complete the result. */
@@ -240,9 +247,15 @@ public final class Scanner implements Iterable<Row> {
                   List<Row> rows = advance(from, request, reply);
                   boolean inARow = cut != null || failedTries > 0;
                   if (rows.isEmpty() && (inARow || !returnsEmptyPages)) {
-                    // A stretch with no row in it may be of any length, and is never gone over
+                    // A stretch with no cell in it may be of any length, and is never gone over
                     // again.
-                    fill(page, inARow ? scans : router.scansWithOneTimeout(table));
+                    boolean wasEmpty =
+                        !inARow
+                            || (reply.hasCut()
+                                && reply.getRowsCount() + reply.getPackedCount() == 0);
+                    fill(
+                        page,
+                        wasEmpty && !hasOneTimeout ? router.scansWithOneTimeout(table) : scans);
                   } else {
                     page.complete(rows);
                   }
@@ -265,10 +278,7 @@ public final class Scanner implements Iterable<Row> {
       askForRows(request, scan.keys().nextIn(leftFrom(from), scan.reversed()));
     } else {
       request.getRangeBuilder().setStart(cut.key()).setEnd(Scan.keyAfter(cut.key()));
-      request.setAfter(
-          scan.pieces()
-              ? cut.after().toBuilder().clearEpoch().clearCounter().build()
-              : cut.after());
+      request.setAfter(cut.after());
       if (maxColumns() > 0) {
         request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns());
       }
@@ -300,9 +310,11 @@ public final class Scanner implements Iterable<Row> {
     lastPageWasShort = isShort(reply);
     ByteString cutKey = cut == null ? from : cut.key();
     if (reply.getRowChanged()) {
-      // Pieces that have been handed out must not come again. Older servers say this as they close.
+      // Pieces that have been handed out must not come again.
       if (!scan.pieces()) {
         beginRowAgain(cutKey);
+      } else if (cut != null) {
+        cut = cut.atAnyInstant();
       }
       return List.of();
     }
@@ -314,7 +326,10 @@ public final class Scanner implements Iterable<Row> {
       return rows;
     }
     // A row that is cut has its replies to itself.
-    Row piece = rows.isEmpty() ? new Row(cutKey, List.of()) : rows.get(0);
+    Row piece =
+        rows.isEmpty()
+            ? new Row(cut == null ? reply.getResumeAt() : cutKey, List.of())
+            : rows.get(0);
     pieceListener.accept(piece);
     CutRow row = CutRow.of(cut, piece, reply, !scan.pieces());
     if (row.bytes() > MAX_ROW_BYTES) {
@@ -323,12 +338,13 @@ public final class Scanner implements Iterable<Row> {
     }
     ByteString keyAfter = Scan.keyAfter(piece.key());
     if (reply.hasCut() && (maxColumns() <= 0 || row.columns() < maxColumns())) {
-      cut = row;
+      cut = scan.pieces() && !row.isDeepInAColumn() ? row.atAnyInstant() : row;
       position = scan.reversed() ? keyAfter : piece.key();
       return scan.pieces() ? rows : List.of();
     }
-    List<Row> last = scan.pieces() ? rows : List.of(row.whole());
-    pass(1, scan.reversed() ? piece.key() : keyAfter);
+    boolean hasCells = row.last() != null;
+    List<Row> last = scan.pieces() || !hasCells ? rows : List.of(row.whole());
+    pass(hasCells ? 1 : 0, scan.reversed() ? piece.key() : keyAfter);
     return last;
   }
 

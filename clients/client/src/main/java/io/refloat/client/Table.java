@@ -297,6 +297,7 @@ public final class Table {
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
     return scanner(Scan.row(row.getKey()).select(cells))
+        .withOneTimeout()
         .nextPage(pieces)
         .thenApply(rows -> rows.stream().findFirst());
   }

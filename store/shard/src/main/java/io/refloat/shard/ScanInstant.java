@@ -66,9 +66,12 @@ final class ScanInstant {
     return view;
   }
 
-  /** Keeps the view of a first piece, until the last has been read. */
+  /**
+   * Keeps the view of a first piece, until the last has been read. A reader of separate pieces may
+   * take any that cuts a column as the first of that column.
+   */
   void keepForTheRest(ReadPath.View view, Page page) {
-    if (isFirst && page.cut() != null) {
+    if (page.cut() != null && (isFirst || (firstPiece == null && page.cut().isWithinColumn()))) {
       contents.keep(view, page.cut().micros());
     } else if (readsKept && page.cut() == null) {
       contents.finishKept(counter, firstMicros);
@@ -89,7 +92,7 @@ final class ScanInstant {
         firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
     expiry = used;
     altered = firstPiece != null && used.fingerprint() != firstSchema;
-    return new ReadPlan(selection, used);
+    return new ReadPlan(selection, used).trustingCounts(readsKept);
   }
 
   /** That of the last plan. */

@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.EVERYTHING;
 import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.increment;
+import static io.refloat.shard.fixture.Words.only;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,7 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.ResultRow;
@@ -94,6 +96,34 @@ class ReadScopeTest {
 
     assertItNeedsALargeBudget(shard, 200);
     assertItNeedsALargeBudget(reopenCold(1 << 20), 200);
+  }
+
+  @Test
+  void aScanHoldsOnlyAFewOfTheIndexBlocksThatItPasses() throws InterruptedException {
+    for (int i = 0; i < 50_000; i++) {
+      shard.write("k".repeat(4_000) + (100_000 + i), put(i == 49_999 ? "f:b" : "f:a", "v"));
+    }
+    var scan = new ScanSpec(KeyRange.ALL, only("f:b"), null, 10, 1 << 20);
+
+    MemoryMeter meter = meter(budget(16 << 20));
+
+    Page page = reopenCold(0).shard().scan(scan, ReadScope.waiting(meter));
+
+    assertThat(page.rows()).hasSize(1);
+    assertThat(meter.reservedBytes()).isLessThan(6 << 20);
+  }
+
+  @Test
+  void aPageDoesNotHoldARowThatItHasNoRoomFor() {
+    shard.write("r", put("f:a", "v"));
+    shard.write("s", put("f:a", "v"), put("f:b", "v".repeat(2 << 20)));
+    ReadScope scope = ReadScope.waiting(meter(budget(16 << 20)));
+
+    Page page =
+        shard.shard().scan(new ScanSpec(KeyRange.ALL, EVERYTHING, null, 10, 1 << 20), scope);
+
+    assertThat(page.resumeAt()).isEqualTo(bytes("s"));
+    assertThat(scope.copiedBytes()).isLessThan(SMALL_BUDGET);
   }
 
   @Test

@@ -217,6 +217,7 @@ enum RequestKind {
             .toBuilder()
                 .setShardId(only.shardId)
                 .setAcceptsPackedRows(version.allows(ClusterVersion.V7))
+                .setAcceptsEmptyPieces(version.allows(ClusterVersion.V9))
                 .setAcceptsParts(true)
                 .setTimeoutMillis(batch.timeoutMillis(only));
     only.putFamilies(scan::setFamilySet, scan::setDroppedFamilies);

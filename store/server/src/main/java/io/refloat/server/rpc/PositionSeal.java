@@ -11,10 +11,10 @@ import io.refloat.protocol.data.ScanRequest;
 import java.util.function.Supplier;
 
 /**
- * Keeps a caller from choosing the edit and the time as of which the rest of a row is read, which
- * would show it deleted and expired cells. The fingerprint of a position's schema travels masked by
- * a keyed hash of those. An altered position then seems to be of another schema, and its row must
- * be begun again. For any thread.
+ * Keeps a caller from choosing the edit and the time as of which the rest of a row is read, or its
+ * counts of versions, which would show it deleted, expired and surplus cells. The fingerprint of a
+ * position's schema travels masked by a keyed hash of those. An altered position then seems to be
+ * of another schema, and its row must be begun again. For any thread.
  */
 final class PositionSeal {
   private final Supplier<HashFunction> keyed;
@@ -46,10 +46,9 @@ final class PositionSeal {
         keyed
             .get()
             .newHasher()
-            .putLong(position.getEpoch())
-            .putLong(position.getCounter())
-            .putLong(position.getMicros())
+            .putInt(row.size())
             .putBytes(row.asReadOnlyByteBuffer())
+            .putBytes(position.toBuilder().clearSchema().build().toByteArray())
             .hash()
             .asLong();
     return position.toBuilder().setSchema(position.getSchema() ^ mask).build();

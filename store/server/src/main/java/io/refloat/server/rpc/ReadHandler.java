@@ -145,7 +145,10 @@ public final class ReadHandler {
           var families =
               FamilyCheck.of(here.hosted(), request.hasFamilySet(), request.getFamilySet());
           ScanReply page =
-              ReplyWire.page(here.shard().scan(scan, scope), request.getAcceptsPackedRows());
+              ReplyWire.page(
+                  here.shard().scan(scan, scope),
+                  request.getAcceptsPackedRows(),
+                  version.allows(ClusterVersion.V9));
           checkFits(page.getSerializedSize());
           var reply = positions.seal(page).toBuilder().setFamilySet(families.pinned().token());
           if (request.hasFamilySet()

@@ -60,7 +60,8 @@ final class ReplyWire {
     return encoded.build();
   }
 
-  static ScanReply page(Page page, boolean packed) {
+  /** {@code counted}: whether every server takes a position with counts of versions. */
+  static ScanReply page(Page page, boolean packed, boolean counted) {
     var reply = ScanReply.newBuilder();
     if (packed) {
       reply.setPackedRows(pack(page.rows())).setPackedCount(page.rows().size());
@@ -83,7 +84,16 @@ final class ReplyWire {
           .setCountedCells(cut.countedCells())
           .setSchema(cut.schema());
       if (cut.isWithinColumn()) {
-        reply.getCutBuilder().setTimestampMicros(cut.timestamp());
+        reply
+            .getCutBuilder()
+            .setTimestampMicros(cut.timestamp())
+            .setNoneReturned(cut.versions().noneReturned());
+      }
+      if (counted) {
+        reply
+            .getCutBuilder()
+            .addAllKeptVersions(cut.versions().kept())
+            .setSelectedVersions(cut.versions().selected());
       }
     }
     return reply.setRowChanged(page.rowChanged()).build();

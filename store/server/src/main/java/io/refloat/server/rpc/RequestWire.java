@@ -128,7 +128,8 @@ final class RequestWire {
         maxBytes,
         request.getAcceptsCutColumns(),
         request.getReversed(),
-        request.hasKeys() ? FilterWire.keys(request.getKeys()) : KeySelection.ALL);
+        request.hasKeys() ? FilterWire.keys(request.getKeys()) : KeySelection.ALL,
+        request.getAcceptsEmptyPieces());
   }
 
   private static RowPosition position(RowPositionOrBuilder position) {
@@ -138,7 +139,7 @@ final class RequestWire {
         || position.getEpoch() < 0
         || position.getCounter() < 0
         || position.getCountedCells() < 0
-        || position.getTimestampMicros() < 0
+        || position.getTimestampMicros() < (position.getKeptVersionsCount() > 0 ? 1 : 0)
         || position.getMicros() < 0) {
       throw new InvalidRequestException("no scan was ever cut at that position");
     }
@@ -150,7 +151,11 @@ final class RequestWire {
         position.getMicros(),
         position.getSchema(),
         position.hasTimestampMicros() ? position.getTimestampMicros() : RowPosition.WHOLE_COLUMN,
-        position.getCountedCells());
+        position.getCountedCells(),
+        new RowPosition.Versions(
+            position.getKeptVersionsList(),
+            position.getSelectedVersions(),
+            position.getNoneReturned()));
   }
 
   private static List<Mutation> mutations(ChangeOrBuilder change) {

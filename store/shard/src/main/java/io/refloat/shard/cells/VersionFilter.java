@@ -42,6 +42,24 @@ public final class VersionFilter {
     lastTimestamp = -1;
   }
 
+  /** What it has counted of the column, for {@link #resumeAt}. */
+  public List<Integer> counts() {
+    return Arrays.stream(ahead).boxed().toList();
+  }
+
+  /**
+   * Goes on with the column of {@code put} from between two timestamps, where another filter had
+   * these counts. False, with nothing counted, if they do not fit the family.
+   */
+  public boolean resumeAt(StoredCell put, List<Integer> counts) {
+    followRowOf(put);
+    if (counts.size() != ahead.length) {
+      return false;
+    }
+    Arrays.setAll(ahead, counts::get);
+    return true;
+  }
+
   /** Whether no further put of the column can be visible. */
   public boolean isExhausted() {
     return isFull(former.size());

@@ -79,7 +79,7 @@ public final class BlockBatch {
     for (Fetched one : fetched) {
       if (scope.pins(true, one.block.length)) {
         scope.adjustCursors(one.block.length);
-        scope.pin(one.path, one.offset, one.block, one.block.length);
+        scope.pin(one.path, one.offset, true, one.block, one.block.length);
       }
     }
   }

@@ -75,7 +75,7 @@ final class BlockReader implements Function<BlockHandle, byte[]> {
       block = checked(path, extent, () -> fetch(extent));
     }
     if (cache != null && scope.pins(cells, block.length)) {
-      scope.pin(path, extent.offset(), block, chargedForBlock);
+      scope.pin(path, extent.offset(), cells, block, chargedForBlock);
       chargedForBlock = 0;
     }
     return block;

@@ -3,7 +3,9 @@ package io.refloat.shard.file;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.storage.StoragePath;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +46,18 @@ public final class ReadScope {
   /** Enough for a block of each file. Past that a read holds one block at a time, as a get does. */
   private static final long MOST_PINNED_CELL_BYTES = 2 << 20;
 
+  /** Of indexes and filters. Past that, those that were used longest ago are let go. */
+  private static final long MOST_PINNED_INDEX_BYTES = 4 << 20;
+
+  /** So many are kept however large they are, since a search comes back to them at once. */
+  private static final int FEWEST_PINNED_INDEXES = 8;
+
   /** Of results, as they are charged, in work that is {@link #brief}. */
   public static final long MOST_BRIEF_BYTES = 256 << 10;
 
   private record Place(StoragePath file, long offset) {}
+
+  private record Pin(byte[] block, long charged) {}
 
   private final MemoryMeter meter;
   private volatile boolean mayWait;
@@ -65,7 +75,9 @@ public final class ReadScope {
   private @Nullable CompletableFuture<Boolean> horizon;
 
   // Guarded by this, since files are fetched from side by side.
-  private @Nullable Map<Place, byte[]> pinned;
+  private @Nullable Map<Place, byte[]> pinnedCells;
+  private @Nullable SequencedMap<Place, Pin> pinnedIndexes;
+  private long pinnedIndexBytes;
   private long pinnedBytes;
   private long pinnedCellBytes;
   private long cursorBytes;
@@ -267,7 +279,9 @@ public final class ReadScope {
       bytes = pinnedBytes;
       pinnedBytes = 0;
       pinnedCellBytes = 0;
-      pinned = null;
+      pinnedIndexBytes = 0;
+      pinnedCells = null;
+      pinnedIndexes = null;
     }
     refund(bytes);
     dropCursors();
@@ -328,15 +342,49 @@ public final class ReadScope {
   }
 
   synchronized byte @Nullable [] pinned(StoragePath file, long offset) {
-    return pinned == null ? null : pinned.get(new Place(file, offset));
+    var place = new Place(file, offset);
+    Pin index = pinnedIndexes == null ? null : pinnedIndexes.get(place);
+    if (index != null) {
+      return index.block();
+    }
+    return pinnedCells == null ? null : pinnedCells.get(place);
   }
 
   /** Takes over a block from a cursor, with so much of what that was charged. */
-  synchronized void pin(StoragePath file, long offset, byte[] block, long charged) {
-    pinned = pinned == null ? new HashMap<>() : pinned;
-    pinned.put(new Place(file, offset), block);
-    cursorBytes -= charged;
-    pinnedBytes += charged;
+  void pin(StoragePath file, long offset, boolean cells, byte[] block, long charged) {
+    var place = new Place(file, offset);
+    long freed = 0;
+    synchronized (this) {
+      if (cells) {
+        pinnedCells = pinnedCells == null ? new HashMap<>() : pinnedCells;
+        pinnedCells.put(place, block);
+      } else {
+        freed = pinIndex(place, new Pin(block, charged));
+      }
+      cursorBytes -= charged;
+      pinnedBytes += charged - freed;
+    }
+    refund(freed);
+  }
+
+  /** Returns what was charged for the blocks that it lets go. */
+  private long pinIndex(Place place, Pin pin) {
+    pinnedIndexes =
+        pinnedIndexes == null
+            ? new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true)
+            : pinnedIndexes;
+    if (pinnedIndexes.putIfAbsent(place, pin) != null) {
+      return pin.charged();
+    }
+    pinnedIndexBytes += pin.block().length;
+    long freed = 0;
+    while (pinnedIndexBytes > MOST_PINNED_INDEX_BYTES
+        && pinnedIndexes.size() > FEWEST_PINNED_INDEXES) {
+      Pin oldest = pinnedIndexes.pollFirstEntry().getValue();
+      pinnedIndexBytes -= oldest.block().length;
+      freed += oldest.charged();
+    }
+    return freed;
   }
 
   private void charge(long bytes) {

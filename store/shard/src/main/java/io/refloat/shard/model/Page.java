@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows none is empty, and only the last may have more
  * @param resumeAt every row below this key has been looked at (in a reversed scan, every row from
  *     it up); null once the whole range has
- * @param cut where the last row was cut, if it has more
+ * @param cut where the row at {@code resumeAt} was cut. There may be no cells of it in this page
  * @param rowChanged the rest of a cut row cannot be read as of its first piece; there are no rows
  */
 public record Page(

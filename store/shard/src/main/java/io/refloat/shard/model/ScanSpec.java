@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutsColumns a column that alone holds {@code maxBytes} is cut between two versions
  * @param reversed from the highest row down. It is then the last key of the range that lies in the
  *     shard, and there is no {@code after}
+ * @param cutsForWork a row that takes long to pass is cut anywhere, even before it has a cell
  */
 public record ScanSpec(
     KeyRange range,
@@ -21,7 +22,20 @@ public record ScanSpec(
     int maxBytes,
     boolean cutsColumns,
     boolean reversed,
-    KeySelection keys) {
+    KeySelection keys,
+    boolean cutsForWork) {
+  public ScanSpec(
+      KeyRange range,
+      Selection selection,
+      @Nullable RowPosition after,
+      int maxRows,
+      int maxBytes,
+      boolean cutsColumns,
+      boolean reversed,
+      KeySelection keys) {
+    this(range, selection, after, maxRows, maxBytes, cutsColumns, reversed, keys, false);
+  }
+
   public ScanSpec(
       KeyRange range,
       Selection selection,

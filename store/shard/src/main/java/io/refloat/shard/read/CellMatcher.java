@@ -24,6 +24,11 @@ final class CellMatcher {
     looksAtValues = values != null || !valueRange.equals(KeyRange.ALL);
   }
 
+  /** The work of all the read's filters so far. */
+  long moves() {
+    return work.moves();
+  }
+
   /** The first qualifier from this one on that may match, or null if none can. */
   byte @Nullable [] qualifierFrom(byte[] qualifier) {
     return qualifiers == null ? qualifier : qualifiers.head().firstFrom(qualifier);

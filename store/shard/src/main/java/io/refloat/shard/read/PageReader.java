@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class PageReader {
   private static final int MOVES_PER_SEEK = 8;
 
+  /** A row that is cut may have to be begun again, so it gets the work of several pages first. */
+  private static final int PAGES_OF_WORK_PER_PIECE = 4;
+
   private final KeyRange range;
   private final ScanSpec scan;
   private final ReadPlan plan;
@@ -68,6 +71,12 @@ final class PageReader {
         continue;
       }
       var reader = new RowReader(walk.cursor(), plan, cells, cell, scan.maxBytes(), scope);
+      if (scan.cutsForWork()) {
+        reader.limitWork(PAGES_OF_WORK_PER_PIECE * maxMoves);
+      }
+      if (!rows.isEmpty()) {
+        reader.giveUpPast(scan.maxBytes() - bytes);
+      }
       if (scan.after() != null && cell.hasRowOf(start)) {
         reader.resume(scan.after());
       }
@@ -75,17 +84,16 @@ final class PageReader {
       if (reader.hasChanged()) {
         return Page.ROW_CHANGED;
       }
+      if (row.more() && !rows.isEmpty()) {
+        return new Page(rows, walk.resumeWith(row.key()));
+      }
       if (!row.cells().isEmpty()) {
         bytes += reader.bytes();
-        boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
-        if (!fits) {
-          return new Page(rows, walk.resumeWith(row.key()));
-        }
         rows.add(row);
         cellsReturned += row.cells().size();
-        if (row.more()) {
-          return new Page(rows, row.key(), reader.cutAt(visible), false);
-        }
+      }
+      if (row.more()) {
+        return new Page(rows, row.key(), reader.cutAt(visible), false);
       }
     }
     return new Page(rows, beyondShard());

@@ -37,6 +37,7 @@ public final class ReadPlan {
   private final Selection selection;
   private final Expiry expiry;
   private boolean cutsColumns;
+  private boolean trustsCounts;
 
   /** An unknown family is an {@link InvalidRequestException}. */
   public ReadPlan(Selection selection, Expiry expiry) {
@@ -76,6 +77,19 @@ public final class ReadPlan {
   public ReadPlan cuttingColumns(boolean cuts) {
     cutsColumns = cuts;
     return this;
+  }
+
+  /**
+   * Whether the sources are those in which the row was cut. In any others a cut column is passed
+   * from its top, where a change would show. Returns this plan.
+   */
+  public ReadPlan trustingCounts(boolean trusts) {
+    trustsCounts = trusts;
+    return this;
+  }
+
+  boolean trustsCounts() {
+    return trustsCounts;
   }
 
   boolean cutsColumns() {

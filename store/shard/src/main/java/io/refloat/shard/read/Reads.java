@@ -31,8 +31,8 @@ public final class Reads {
   }
 
   /**
-   * One page of a scan of a shard. Only a row that would fill a page alone is ever cut, so that
-   * every other is seen at one instant.
+   * One page of a scan of a shard. Only a row that would fill a page alone, or takes the work of
+   * several, is ever cut, so that every other is seen at one instant.
    *
    * @param visible the last edit that the sources show
    * @param maxMoves the page ends with the row in which it has done this much work, even if it has

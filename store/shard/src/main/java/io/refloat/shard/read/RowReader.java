@@ -1,5 +1,7 @@
 package io.refloat.shard.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.cells.CellType;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
@@ -11,6 +13,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.ResultRow;
 import io.refloat.shard.model.RowPosition;
+import io.refloat.shard.model.RowPosition.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +38,13 @@ final class RowReader {
   private static final int MOST_UNCHARGED_BYTES = 16 << 10;
 
   private static final byte[] NO_VALUE = {};
+
+  /** The part of a {@link RowPosition} that says how far the row has been passed. */
+  private record Cut(int family, byte[] qualifier, long timestamp, Versions versions) {
+    static Cut after(int family, byte[] qualifier) {
+      return new Cut(family, qualifier, RowPosition.WHOLE_COLUMN, Versions.UNCOUNTED);
+    }
+  }
 
   private final MergedCursor cursor;
   private final ReadPlan plan;
@@ -63,8 +73,16 @@ final class RowReader {
   private int countedCells;
 
   private long deadCells;
-  private boolean cut;
-  private boolean cutWithinColumn;
+  private long room = Long.MAX_VALUE;
+  private long maxWork = Long.MAX_VALUE;
+
+  /** What does not count towards {@link #maxWork}, since it brought this row no further. */
+  private long workBefore;
+
+  private int passedFamily;
+  private byte @Nullable [] passedQualifier;
+  private @Nullable Cut cut;
+  private boolean gaveUp;
 
   /** The row is cut once it holds {@code maxBytes}: between two columns, unless the plan says. */
   RowReader(
@@ -83,6 +101,17 @@ final class RowReader {
 
     this.resumeAt = this.row;
     this.movesNoted = cursor.moves();
+  }
+
+  /** Has the row cut after about so many moves too, even if it has no cell by then. */
+  void limitWork(long moves) {
+    maxWork = moves;
+    workBefore = work();
+  }
+
+  /** For a row that is of use only whole, and within so many bytes. It otherwise just has more. */
+  void giveUpPast(long bytes) {
+    room = bytes;
   }
 
   void resume(RowPosition position) {
@@ -104,16 +133,17 @@ final class RowReader {
   /** Where the row was cut, by a read that could see the edits up to {@code visible}. */
   RowPosition cutAt(Sequence visible) {
     Sequence first = asOf.min(visible);
-    byte[] qualifier = cells.getLast().column().qualifier();
+    Cut at = requireNonNull(cut);
     return new RowPosition(
-        lastFamily,
-        qualifier,
+        at.family(),
+        at.qualifier(),
         first.epoch(),
         first.counter(),
         plan.expiry().now().micros(),
         plan.expiry().fingerprint(),
-        cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN,
-        plan.filters().maxCells() == 0 ? 0 : countedCells);
+        at.timestamp(),
+        plan.filters().maxCells() == 0 ? 0 : countedIn(at.family()),
+        at.versions());
   }
 
   ResultRow read() {
@@ -136,7 +166,7 @@ final class RowReader {
     noteMoves();
     scope.noteDeadCells(deadCells - cells.size());
     settle();
-    return new ResultRow(row.copyRow(), cells, cut);
+    return new ResultRow(row.copyRow(), cells, cut != null || gaveUp);
   }
 
   /** Roughly what the row takes in a reply. */
@@ -154,7 +184,13 @@ final class RowReader {
     StoredCell cell;
     while (!isDone() && hasRoomIn(family) && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();
+      if (passedQualifier != null && isOutOfWork()) {
+        cut = Cut.after(passedFamily, passedQualifier);
+        return;
+      }
       byte[] qualifier = cell.copyQualifier();
+      passedFamily = family;
+      passedQualifier = qualifier;
       byte[] wanted = takesAll ? qualifier : wantedFrom(part, qualifier);
       if (wanted == null) {
         return;
@@ -165,9 +201,10 @@ final class RowReader {
       }
       if (matcher.acceptsQualifier(qualifier)) {
         versions.beginColumn();
-        int before = cells.size();
-        readVersions(part, versions, new Column(part.family().name(), qualifier), deleted);
-        columns += cells.size() > before ? 1 : 0;
+        var column = new Column(part.family().name(), qualifier);
+        if (readVersions(part, versions, column, deleted)) {
+          columns++;
+        }
       } else {
         leaveColumn(family, qualifier);
       }
@@ -195,21 +232,39 @@ final class RowReader {
 
   /**
    * Leaves the cursor after the column, unless the row is cut. A full row is cut only once it is
-   * known to have a further cell to return.
+   * known to have a further cell to return. Returns whether this piece or an earlier one has any of
+   * the column.
    */
-  private void readVersions(
+  private boolean readVersions(
       ReadPlan.Part part, VersionFilter versions, Column column, Sequence familyDeleted) {
     Sequence deleted = passTombstones(CellType.DELETE_COLUMN, familyDeleted);
     int family = part.family().id();
-    long returnedFrom = returnedFrom(part, column);
+    RowPosition earlier = cutIn(family, column);
+    boolean returned = earlier != null && !earlier.versions().noneReturned();
+    int taken = earlier == null ? 0 : skipTo(earlier, versions);
     long bytesBefore = bytes;
-    int taken = 0;
-    int first = cells.size();
     boolean full = isFull();
+    long lastNew = -1;
     StoredCell cell;
     while ((cell = inColumn(family, column.qualifier())) != null
         && !plan.isTooOld(part, cell.timestamp())) {
       noteMoves();
+      boolean isNew = earlier == null || cell.timestamp() < earlier.timestamp();
+      boolean tired = cell.timestamp() < lastNew && isOutOfWork();
+      Cut above = null;
+      if (tired || overfills(bytes - bytesBefore, column, cell)) {
+        var passed = new Versions(versions.counts(), taken, !returned);
+        above = new Cut(family, column.qualifier(), cell.timestamp() + 1, passed);
+      }
+      if (tired) {
+        cut = above;
+        return returned;
+      }
+      if (isNew) {
+        lastNew = cell.timestamp();
+      } else {
+        workBefore = work();
+      }
       Sequence sequence = cell.sequence();
       changed |= asOf.isBefore(sequence);
       if (sequence.isBefore(deleted)) {
@@ -221,14 +276,13 @@ final class RowReader {
         deadCells++;
       } else if (!plan.isTooNew(cell.timestamp())) {
         taken++;
-        boolean isNew = returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom;
         if (isNew && matcher.acceptsValueOf(cell)) {
-          cutWithinColumn =
-              plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
-          cut = full || cutWithinColumn;
-          if (cut) {
-            return;
+          cut = full ? Cut.after(lastFamily, cells.getLast().column().qualifier()) : above;
+          gaveUp = bytes() + bytesOf(column, cell) > room;
+          if (cut != null || gaveUp) {
+            return returned;
           }
+          returned = true;
           count(cell.family());
           take(column, cell);
         }
@@ -242,18 +296,44 @@ final class RowReader {
     if (cell != null) {
       leaveColumn(family, column.qualifier());
     }
+    return returned;
+  }
+
+  /** Where the piece before cut this column, if it did. */
+  private @Nullable RowPosition cutIn(int family, Column column) {
+    return resumed != null
+            && resumed.isWithinColumn()
+            && resumed.family() == family
+            && Arrays.equals(resumed.qualifier(), column.qualifier())
+        ? resumed
+        : null;
   }
 
   /**
-   * The timestamp from which on an earlier page has returned the column. Those versions are gone
-   * through again, since they count towards the limits.
+   * Seeks past the versions of earlier pieces, and returns how many of them were selected. Without
+   * their counts it stays put: they must be gone through again, since they count towards the
+   * limits.
    */
-  private long returnedFrom(ReadPlan.Part part, Column column) {
-    return resumed != null
-            && resumed.family() == part.family().id()
-            && Arrays.equals(resumed.qualifier(), column.qualifier())
-        ? resumed.timestamp()
-        : RowPosition.WHOLE_COLUMN;
+  private int skipTo(RowPosition earlier, VersionFilter versions) {
+    StoredCell top = inColumn(earlier.family(), earlier.qualifier());
+    if (top == null || !plan.trustsCounts() || !versions.resumeAt(top, earlier.versions().kept())) {
+      return 0;
+    }
+    cursor.seek(resumeAt.beforeVersion(earlier.timestamp() - 1));
+    return earlier.versions().selected();
+  }
+
+  /** Whether a full piece must end before this cell, with which its column alone is too large. */
+  private boolean overfills(long bytesOfColumn, Column column, StoredCell put) {
+    return bytes >= maxBytes
+        && plan.cutsColumns()
+        && bytesOfColumn > 0
+        && bytesOfColumn + bytesOf(column, put) > maxBytes;
+  }
+
+  private long bytesOf(Column column, StoredCell put) {
+    long value = plan.omitsValues() ? 0 : put.valueBytes();
+    return value + CELL_OVERHEAD + column.family().length() + column.qualifier().length;
   }
 
   private void count(int family) {
@@ -271,6 +351,7 @@ final class RowReader {
 
   private void take(Column column, StoredCell put) {
     charge(put);
+    bytes += bytesOf(column, put);
     add(
         new ResultCell(
             column,
@@ -318,9 +399,6 @@ final class RowReader {
 
   private void add(ResultCell cell) {
     cells.add(cell);
-    Column column = cell.column();
-    bytes += CELL_OVERHEAD + column.family().length() + column.qualifier().length;
-    bytes += cell.value().length;
     if (bytes - MAX_EXCESS_BYTES > maxBytes) {
       throw new InvalidRequestException(
           "the versions of one column are too large for a reply; ask for fewer");
@@ -332,13 +410,21 @@ final class RowReader {
     return cell != null && cell.hasRowOf(row) ? cell : null;
   }
 
-  // A scan resumes after the last cell that it got, so a row cannot be cut before it has one.
+  private long work() {
+    return cursor.moves() + matcher.moves();
+  }
+
+  private boolean isOutOfWork() {
+    return work() - workBefore >= maxWork;
+  }
+
   private boolean isFull() {
     return !cells.isEmpty() && bytes >= maxBytes;
   }
 
   private boolean isDone() {
-    return cut
+    return cut != null
+        || gaveUp
         || changed
         || columns == plan.maxColumns()
         || (countedCells >= plan.maxCells() && !plan.filters().perFamily());
