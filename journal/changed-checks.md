@@ -323,3 +323,7 @@ Three tests of `RunningTimeTest` demanded [the refusal that was the bug](bugs/no
 With the same faults, they now demand that the cell is gone on time, stays gone through a cold start, and that the table takes writes. This has not been checked independently yet.
 
 `StoredFormatsTest` has new checksums for the procedure log and snapshot, which came with the adoption of lost opens. No existing encoding changed with that.
+
+## Unread replies
+
+`UnreadRepliesTest` now says which caller makes each read, since the server tells callers apart: the unread ones are of one, and the read that must not wait is of another. Its workload and limits are the same, and K29's mark is gone. This has not been checked independently yet.

@@ -194,7 +194,7 @@ The model (`TimeOff`) counts such an outage from the last answer before it to th
 | On full disks writes are refused as `STORAGE_FULL`, while reads, recoveries, restarts and drops go on. Writes resume by themselves (D) | `FullStorageTest`, `FullDisksTest`; `FullDiskSpell`, in every fourth seed of `drill simulation` and at the end of `drill chaos` of two minutes or more. **Broken** by the open bug [K23](bugs/greedy-program-uses-up-the-catalogs-ballast.md) |
 | A timestamp that the server picks never goes back; a retry too old to judge is "unknown", never applied again (D, P) | `DataModelTest`, `DedupTableTest` |
 | Memory and log are bounded by pushing back. No flood of requests ends a server, nor do callers that never read their replies (D) | `UpkeepTest`, `ExcessTest`, `FloodTest`, `MemoryBudgetTest`, `StreamGuardTest` |
-| A put does not wait behind another row's increment. A request is dropped only if it cannot meet its deadline, and one table's backlog holds up no other table (D, P) | `SchedulingTest`, `ServerBatcherTest`. Replies that a client leaves unread can **break** the last, which is the open bug [K29](bugs/unread-replies-hold-up-large-reads.md) |
+| A put does not wait behind another row's increment. A request is dropped only if it cannot meet its deadline, and one table's backlog holds up no other table (D, P) | `SchedulingTest`, `ServerBatcherTest`, `UnreadRepliesTest` |
 | Under three times its capacity a cluster still does 80% of it, refuses the rest early and evicts nobody; overload ends with its cause (D) | `drill overload`, which passed three runs of three just after [its fix](bugs/overload-outlasted-its-cause.md), with little slack on a quiet table's p99; `SlowStorageTest`, the client's `OverloadTest` |
 | Exit codes and JSON (C); `import` exits 0 only if all was acknowledged (C); a bad request changes nothing (P); a drill that is stopped gives no verdict, and every other gives one (C) | the tests of `cli` and `client` |
 

@@ -30,7 +30,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | open |
 | K26 | [A flood or starvation can get a healthy server evicted](floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
-| K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | open |
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open |
@@ -367,3 +366,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO1 | [A fast clock enlarged its own allowance for drift](fast-clock-enlarged-its-own-allowance.md) | fixed |
 | DA3, DA6 | [A page of a scan held memory that it did not need](a-page-held-what-it-did-not-need.md) | fixed |
 | DA4, DA9 | [Long reads within one row began again with each try](long-reads-began-again.md) | fixed |
+| CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |
+| CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
+| CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
+| K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |

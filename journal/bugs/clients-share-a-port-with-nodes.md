@@ -1,6 +1,6 @@
 # Clients share a port and its threads with nodes
 
-Id: K29. Status: fixed, but for the part that has its own page.
+Id: K29. Status: fixed.
 
 Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
 
@@ -9,7 +9,7 @@ K29 had three parts.
 **Calls that waited at the catalog had no bound. That is fixed.** Each had a thread, which lived on after its caller had left. `Routes.addBlocking` now allows 8,192 for each method, and refuses more with `UNAVAILABLE`.
 So a monitor's flood of one method takes no room from another. `RoutesTest` shows it.
 
-**Callers that never read can hold up other large reads on a server. That is partly fixed**, and has [a page of its own](unread-replies-hold-up-large-reads.md).
+**Callers that never read can hold up other large reads on a server. That is fixed**, and has [a page of its own](unread-replies-hold-up-large-reads.md).
 
 **A port's network threads served clients and nodes alike. That is fixed.** Their allowances of memory were apart, but time on those threads was not shared out, so a heartbeat waited behind clients' requests.
 At first a connection whose certificate is not a node's moved to other threads as soon as its handshake has ended (`ConnectionHandover`). Nodes' connections stayed where they were, with the handshakes, which [have a budget](strangers-handshakes-starved-nodes.md).

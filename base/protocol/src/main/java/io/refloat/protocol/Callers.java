@@ -3,6 +3,7 @@ package io.refloat.protocol;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -37,6 +38,15 @@ public final class Callers {
       Attributes connection = CONNECTION.get(call);
       return connection == null ? "an unknown caller" : AccessControl.describePeerOf(connection);
     };
+  }
+
+  /**
+   * Equal for the calls of one connection. Only the real network tells: otherwise none is equal.
+   */
+  public static Object connection() {
+    Attributes connection = CONNECTION.get();
+    Object address = connection == null ? null : connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    return address == null ? new Object() : address;
   }
 
   /**

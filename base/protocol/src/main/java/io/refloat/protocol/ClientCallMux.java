@@ -57,7 +57,8 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
   }
 
   /**
-   * Starts {@code call}, which has {@code deadline}, and is among {@code streams} until it ends.
+   * Starts {@code call}, which lasts until {@code deadline} at least, and is among {@code streams}
+   * until it ends.
    */
   static ClientCallMux open(
       ClientCall<Asked, Answered> call,

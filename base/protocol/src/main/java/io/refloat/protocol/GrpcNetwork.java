@@ -30,6 +30,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
@@ -120,28 +121,34 @@ public final class GrpcNetwork implements Network {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return Network.withoutThrowing(() -> send(to, method, request, timeout));
+    return transfer(to, method, request, new RetryPatience(timeout, timeout));
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> transfer(
+      Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
+    return Network.withoutThrowing(() -> send(to, method, request, patience));
   }
 
   private <Q, R> CompletableFuture<R> send(
-      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+      Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
     if (!CallStreams.shares(method, version)
         || !(request instanceof MessageLite)
         || LargeRequestAdmission.isLarge(request)) {
-      return peer(to).callAlone(method, request, timeout);
+      return peer(to).callAlone(method, request, patience);
     }
-    return ask(to, method, CallStreams.encode(request), timeout)
+    return ask(to, method, CallStreams.encode(request), patience)
         .thenApply(reply -> CallStreams.decode(method.getResponseMarshaller(), reply));
   }
 
   private CompletableFuture<ByteString> ask(
-      Address to, MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      Address to, MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
     boolean mayBeNear = CallStreams.mayUseClientsLoops(method) && !paths.isRelayed(to);
     PeerCalls near = mayBeNear ? loopConnections.ofThisLoop(to) : null;
     if (near == null) {
-      return peer(to).ask(method, request, timeout);
+      return peer(to).ask(method, request, patience);
     }
-    return near.ask(method, request, timeout)
+    return near.ask(method, request, patience)
         .whenComplete(
             (reply, failure) -> {
               if (failure != null
@@ -166,7 +173,7 @@ public final class GrpcNetwork implements Network {
             .map(paths::notingIntroductions)
             .toList();
     Server server =
-        serverFor(address, it -> Negotiators.preparing(it, CallFrames::serve))
+        serverFor(address, it -> Negotiators.preparing(it, GrpcNetwork::prepareToServe))
             .intercept(Callers.NOTING)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
@@ -174,6 +181,11 @@ public final class GrpcNetwork implements Network {
             .fallbackHandlerRegistry(registryOf(routes, memory))
             .build();
     return withProbePort(start(server, address, Duration.ZERO));
+  }
+
+  private static void prepareToServe(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
+    TransferSigns.give(http2);
+    CallFrames.serve(pipeline, http2);
   }
 
   /** A node without one serves as well, but only the slower detector would notice its loss. */
@@ -303,7 +315,7 @@ public final class GrpcNetwork implements Network {
   }
 
   private ManagedChannel openChannel(Address socket, Address peer) {
-    NettyChannelBuilder builder = channelFor(socket);
+    NettyChannelBuilder builder = channelFor(socket, () -> peer(peer).noteProgress());
     if (controlPeers.contains(peer)) {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
     } else if (lendsLoops) {
@@ -316,7 +328,7 @@ public final class GrpcNetwork implements Network {
 
   private ManagedChannel openOnLoop(Address peer, EventLoop loop) {
     NettyChannelBuilder builder =
-        channelFor(peer)
+        channelFor(peer, () -> {})
             .eventLoopGroup(loop)
             .channelType(EventLoops.Serving.OUTGOING)
             .idleTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
@@ -343,9 +355,14 @@ public final class GrpcNetwork implements Network {
     return NameWatch.build(socket.host(), builder::addTransportFilter, builder::build);
   }
 
-  private NettyChannelBuilder channelFor(Address address) {
+  private NettyChannelBuilder channelFor(Address address, Runnable onProgress) {
     ChannelCredentials credentials =
-        Negotiators.forCalling(tls, (pipeline, http2) -> CallFrames.call(pipeline, http2, streams));
+        Negotiators.forCalling(
+            tls,
+            (pipeline, http2) -> {
+              TransferSigns.watch(http2, onProgress);
+              CallFrames.call(pipeline, http2, streams);
+            });
     var builder = NettyChannelBuilder.forAddress(address.host(), address.port(), credentials);
     return tls.isEmpty() ? builder : builder.overrideAuthority(TlsCredentials.NODE_HOST_NAME);
   }

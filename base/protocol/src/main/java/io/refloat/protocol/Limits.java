@@ -48,10 +48,14 @@ public final class Limits {
   public static final int ITEM_OVERHEAD_BYTES = 512;
 
   /**
-   * A read or write that has had no reply for this long was lost. It says nothing of how long the
-   * work may take: a server that is still at it says so well before.
+   * A read or write that has had no reply for this long, while no large message made progress, was
+   * lost. It says nothing of how long the work may take: a server that is still at it says so well
+   * before.
    */
   public static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The longest that one request or reply may take to pass a slow link. */
+  public static final Duration LONGEST_TRANSFER = Duration.ofMinutes(5);
 
   /** The most that a closing shard hands over in place of a last flush. */
   public static final int MAX_HANDOVER_BYTES = 128 << 10;

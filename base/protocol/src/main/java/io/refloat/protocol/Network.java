@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
 import java.net.ConnectException;
@@ -34,6 +35,16 @@ public interface Network extends AutoCloseable {
    */
   <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout);
+
+  /**
+   * A {@link #call} whose messages may be large. Past the usual time it is kept, up to the longest,
+   * while large messages to or from that peer make progress: its own may be behind them. A network
+   * whose messages arrive at one instant has nothing to wait for.
+   */
+  default <Q, R> CompletableFuture<R> transfer(
+      Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
+    return call(to, method, request, patience.usual());
+  }
 
   /**
    * Asks a few other nodes whether they reach an address that has {@link #refused} us. The future

@@ -1,5 +1,7 @@
 package io.refloat.protocol;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -9,10 +11,13 @@ import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the calls on one channel, alone or on shared streams. Safe to use from any thread. */
@@ -21,6 +26,8 @@ final class PeerCalls {
   private final Map<String, ClientCallMux> streamsByMethod = new ConcurrentHashMap<>();
   private final Map<Long, CallFrames.Receiver> streams;
   private final Runnable onFrame;
+  private final Environment environment = Environment.system();
+  private volatile long progressNanos = environment.nanos();
 
   /** {@code onFrame} is told of the answers that the channel does not see. */
   PeerCalls(Channel channel, Map<Long, CallFrames.Receiver> streams, Runnable onFrame) {
@@ -31,28 +38,43 @@ final class PeerCalls {
 
   <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
     // A call made while answering another must not inherit its deadline or end with it.
-    Context answering = Context.ROOT.attach();
+    return newCall(Context.ROOT, method, options);
+  }
+
+  /** A further piece of some large message has passed, in either direction. */
+  void noteProgress() {
+    progressNanos = environment.nanos();
+    onFrame.run();
+  }
+
+  private <Q, R> ClientCall<Q, R> newCall(
+      Context context, MethodDescriptor<Q, R> method, CallOptions options) {
+    Context answering = context.attach();
     try {
       return channel.newCall(method, options);
     } finally {
-      Context.ROOT.detach(answering);
+      context.detach(answering);
     }
   }
 
   CompletableFuture<ByteString> ask(
-      MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
     ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
-    CompletableFuture<ByteString> reply = current == null ? null : current.tryAsk(request, timeout);
-    return reply == null ? askOnNewStream(method, request, timeout) : reply;
+    CompletableFuture<ByteString> reply =
+        current == null ? null : current.tryAsk(request, patience.usual());
+    return reply == null ? askOnNewStream(method, request, patience) : reply;
   }
 
   private CompletableFuture<ByteString> askOnNewStream(
-      MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
-    Deadline deadline = ClientCallMux.deadlineFor(timeout);
-    var options = CallOptions.DEFAULT.withDeadline(deadline);
+      MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
+    Deadline deadline = ClientCallMux.deadlineFor(patience.usual());
+    Deadline last =
+        deadline.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
+    Context context = untilStalled(deadline, last, patience.usual());
+    var options = CallOptions.DEFAULT.withDeadline(last);
     var stream =
         ClientCallMux.open(
-            newCall(CallStreams.twinOf(method), options), deadline, streams, onFrame);
+            newCall(context, CallStreams.twinOf(method), options), deadline, streams, onFrame);
     CompletableFuture<ByteString> reply = stream.ask(request);
     ClientCallMux replaced = streamsByMethod.put(method.getFullMethodName(), stream);
     if (replaced != null) {
@@ -62,8 +84,11 @@ final class PeerCalls {
   }
 
   <Q, R> CompletableFuture<R> callAlone(
-      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    ClientCall<Q, R> call = newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+      MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
+    Deadline first = Deadline.after(NANOSECONDS.convert(patience.usual()), NANOSECONDS);
+    Deadline last = first.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
+    Context.CancellableContext context = untilStalled(first, last, patience.usual());
+    ClientCall<Q, R> call = newCall(context, method, CallOptions.DEFAULT.withDeadline(last));
     var reply = new CompletableFuture<R>();
     call.start(new ReplyListener<>(reply), LargeRequestAdmission.announce(request));
     call.request(1);
@@ -76,8 +101,32 @@ final class PeerCalls {
           if (reply.isCancelled() || (failure != null && LargeRequestAdmission.isLarge(request))) {
             call.cancel("abandoned by the caller", null);
           }
+          context.close();
         });
     return reply;
+  }
+
+  /**
+   * The context of a call whose deadline is {@code last}. From {@code first} on, it times the call
+   * out once nothing has made progress for {@code stall}.
+   */
+  private Context.CancellableContext untilStalled(Deadline first, Deadline last, Duration stall) {
+    Context.CancellableContext call = Context.ROOT.withCancellation();
+    if (first.isBefore(last)) {
+      environment.after(
+          Duration.ofNanos(first.timeRemaining(NANOSECONDS)),
+          () -> endIfStalled(call, last, stall));
+    }
+    return call;
+  }
+
+  private void endIfStalled(Context.CancellableContext call, Deadline last, Duration stall) {
+    Duration still = environment.since(progressNanos);
+    if (still.compareTo(stall) >= 0) {
+      call.cancel(new TimeoutException("no reply, and no progress"));
+    } else if (!call.isCancelled() && !last.isExpired()) {
+      environment.after(stall.minus(still), () -> endIfStalled(call, last, stall));
+    }
   }
 
   private static final class ReplyListener<R> extends ClientCall.Listener<R> {

@@ -42,8 +42,9 @@ public class RefloatException extends RuntimeException {
     ROLLED_BACK,
     /**
      * The client was closed, the waiting thread was interrupted, a change was abandoned or had to
-     * follow one whose outcome is unknown, a family was dropped while a scan was reading it, or the
-     * clock of a {@linkplain RowChange#stampedByClockAhead proxy's caller} is behind.
+     * follow one whose outcome is unknown, a family was dropped while a scan was reading it, its
+     * table was replaced while its outcome was in doubt, or the clock of a {@linkplain
+     * RowChange#stampedByClockAhead proxy's caller} is behind.
      */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
@@ -212,7 +213,7 @@ public class RefloatException extends RuntimeException {
       case FORGOTTEN -> Code.FORGOTTEN;
       case WRITES_LOST -> Code.INTERNAL;
       case DENIED -> Code.PERMISSION_DENIED;
-      case CLOSED, FAMILY_DROPPED, AUTHOR_BEHIND -> Code.ABORTED;
+      case CLOSED, FAMILY_DROPPED, TABLE_REPLACED, AUTHOR_BEHIND -> Code.ABORTED;
     };
   }
 

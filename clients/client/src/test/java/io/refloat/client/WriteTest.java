@@ -109,6 +109,11 @@ class WriteTest {
             simulation.await("the write ends", ofSeconds(1), write::isDone);
             assertThat(write.isCompletedExceptionally()).isEqualTo(answer == Reason.UNCERTAIN);
             assertThat(heir.changes()).hasSize(answer == Reason.UNCERTAIN ? 0 : 1);
+            if (answer == Reason.UNCERTAIN) {
+              assertThat(((RefloatException) write.handle((_, failure) -> failure).join()).code())
+                  .as("the name has a table")
+                  .isEqualTo(RefloatException.Code.ABORTED);
+            }
           });
     }
   }

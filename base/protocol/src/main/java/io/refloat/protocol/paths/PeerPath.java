@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence mostly means a busy machine, and pings and new connections would make that busier. So
  * the ping and then the search each wait twice as long as answers have lately taken. A search makes
- * no connection until some other node says that the peer answers it promptly.
+ * no connection until some other node says that the peer answers it promptly, or the silence has
+ * lasted: the connections to those others may be as silent.
  */
 final class PeerPath extends Channel {
   private static final Logger log = LoggerFactory.getLogger(PeerPath.class);
@@ -213,6 +214,8 @@ final class PeerPath extends Channel {
   private void search(PeerChannel silent, long signs, boolean lasting) {
     var question = PingMessage.newBuilder().setTarget(address.toString()).build();
     var first = new AtomicBoolean(true);
+    Runnable reconnect =
+        () -> attempt("a new connection", () -> paths.direct(address), silent, signs);
     Consumer<PeerPath> ask =
         relay ->
             relay
@@ -221,7 +224,9 @@ final class PeerPath extends Channel {
                 .thenAccept(
                     echo -> {
                       if (echo == Echo.ANSWERED && first.getAndSet(false)) {
-                        attempt("a new connection", () -> paths.direct(address), silent, signs);
+                        if (!lasting) {
+                          reconnect.run();
+                        }
                         attempt(
                             relay.address.toString(),
                             () -> Tunnel.open(paths, relay, address),
@@ -231,6 +236,7 @@ final class PeerPath extends Channel {
                     });
     paths.chooseRelays().forEach(ask);
     if (lasting) {
+      reconnect.run();
       paths.withIntroducedRelay(address, ask);
     }
   }

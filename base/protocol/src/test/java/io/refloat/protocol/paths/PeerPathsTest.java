@@ -116,6 +116,18 @@ class PeerPathsTest {
     soon().until(() -> ping(target));
   }
 
+  /** The silent port accepts connections, so nothing looks like a cut. */
+  @Test
+  void aHalfOpenConnectionIsReplacedWithNobodysHelp() {
+    var stub =
+        RelayGrpc.newFutureStub(caller.to(nowhere)).withDeadlineAfter(Duration.ofSeconds(30));
+    forwarded.put(nowhere, node().address());
+
+    assertThatThrownBy(() -> stub.ping(PingMessage.getDefaultInstance()).get())
+        .hasMessageContaining("UNAVAILABLE");
+    soon().until(() -> ping(nowhere));
+  }
+
   private void fillBacklog(ServerSocket door) throws IOException {
     while (true) {
       var socket = new Socket();

@@ -9,6 +9,7 @@ import io.grpc.StatusRuntimeException;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
@@ -276,7 +277,11 @@ public final class FileSender {
       return server == null
           ? CompletableFuture.failedFuture(
               Status.UNAVAILABLE.withDescription("a shard is offline").asRuntimeException())
-          : network.call(server, StagedFilesGrpc.getAppendMethod(), request, CALL_TIMEOUT);
+          : network.transfer(
+              server,
+              StagedFilesGrpc.getAppendMethod(),
+              request,
+              new RetryPatience(CALL_TIMEOUT, Limits.LONGEST_TRANSFER));
     }
   }
 }

@@ -13,6 +13,7 @@ public final class RequestFailure extends CompletionException {
   public enum Reason {
     INVALID,
     NO_SUCH_TABLE,
+    TABLE_REPLACED,
     NO_SUCH_FAMILY,
     FAMILY_DROPPED,
     AUTHOR_BEHIND,

@@ -1,9 +1,11 @@
 package io.refloat.client.routing;
 
 import static io.refloat.protocol.Limits.CALL_TIMEOUT;
+import static io.refloat.protocol.Limits.LONGEST_TRANSFER;
 
 import com.google.protobuf.Message;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -74,6 +76,15 @@ enum RequestKind {
       long nowNanos,
       Duration timeout,
       List<Attempt> attempts) {
+    /** Once all of its requests have timed out, a call would only be in the way of others. */
+    Duration longestCall() {
+      long nanos = CALL_TIMEOUT.toNanos();
+      for (Attempt attempt : attempts) {
+        nanos = Math.max(nanos, timeout.toNanos() - (nowNanos - attempt.request.beganNanos));
+      }
+      return Duration.ofNanos(Math.min(nanos, LONGEST_TRANSFER.toNanos()));
+    }
+
     /** A change may have come with a shorter timeout of its own. Servers begin none that has 1. */
     int timeoutMillis(Attempt attempt) {
       attempt.wasUnwanted = !attempt.request.isWanted.getAsBoolean();
@@ -111,7 +122,7 @@ enum RequestKind {
           case GET -> read(batch);
           case SCAN -> scan(batch, network.version());
         };
-    return call(network, batch.server(), request);
+    return call(network, batch.server(), request, batch.longestCall());
   }
 
   /** Asks for the next part of a reply. */
@@ -122,23 +133,25 @@ enum RequestKind {
           case GET -> ReadRequest.newBuilder().setTicket(ticket).build();
           case SCAN -> ScanRequest.newBuilder().setTicket(ticket).build();
         };
-    return call(network, server, request);
+    return call(network, server, request, LONGEST_TRANSFER);
   }
 
   /** The timeout is only for a lost message: a change of owner is learned from the map. */
-  private CompletableFuture<Reply> call(Network network, Address server, Message request) {
+  private CompletableFuture<Reply> call(
+      Network network, Address server, Message request, Duration longest) {
+    var patience = new RetryPatience(CALL_TIMEOUT, longest);
     return switch (this) {
       case WRITE ->
           network
-              .call(server, DataGrpc.getWriteMethod(), (WriteRequest) request, CALL_TIMEOUT)
+              .transfer(server, DataGrpc.getWriteMethod(), (WriteRequest) request, patience)
               .thenApply(RequestKind::replyOf);
       case GET ->
           network
-              .call(server, DataGrpc.getReadMethod(), (ReadRequest) request, CALL_TIMEOUT)
+              .transfer(server, DataGrpc.getReadMethod(), (ReadRequest) request, patience)
               .thenApply(RequestKind::replyOf);
       case SCAN ->
           network
-              .call(server, DataGrpc.getScanMethod(), (ScanRequest) request, CALL_TIMEOUT)
+              .transfer(server, DataGrpc.getScanMethod(), (ScanRequest) request, patience)
               .thenApply(RequestKind::replyOf);
     };
   }

@@ -206,7 +206,7 @@ public final class Router implements AutoCloseable {
     } else if (before != null && before.tableId != route.tableId && request.mayHaveApplied()) {
       // It must not reach both the dropped table and its namesake. A refusal may yet clear it.
       if (request.attempt == null) {
-        tableWasDropped(request);
+        tableWasReplaced(request, route.tableId);
       }
     } else {
       request.failures = route.equals(before) ? request.failures : 0;
@@ -442,6 +442,18 @@ public final class Router implements AutoCloseable {
     if (request.abandoned && request.inFlight == 0) {
       var failure = new RequestFailure(Reason.CLOSED, ABANDONED, request.mayHaveApplied(), null);
       turns.afterwards(() -> request.result.completeExceptionally(failure));
+    }
+  }
+
+  /** The drop may have come before the request, so only one that is pinned finds no table. */
+  private void tableWasReplaced(Request request, long namesake) {
+    if (request.pin != null && !request.pin.allows(namesake)) {
+      tableWasDropped(request);
+    } else {
+      giveUp(
+          request,
+          Reason.TABLE_REPLACED,
+          "it may have reached an earlier table named '" + request.table + "'");
     }
   }
 

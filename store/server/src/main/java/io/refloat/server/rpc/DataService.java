@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.TrackedReply;
@@ -47,6 +48,7 @@ public final class DataService {
   private final Supplier<@Nullable Desk> current;
   private final TimeChecks time;
   private final RequestScheduler scheduler;
+  private final WaitingCallers callers;
   private final Environment environment;
   private final RequestMetrics tally;
   private final SlowRequestLog slowLog;
@@ -105,6 +107,7 @@ public final class DataService {
     this.current = current;
     this.time = time;
     this.scheduler = scheduler;
+    callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
     this.environment = environment;
     this.tally = new RequestMetrics(counters, environment);
   }
@@ -180,7 +183,8 @@ public final class DataService {
   private <A, R> CompletableFuture<R> admit(
       Message request, Desk desk, RowOperations<A, R> operations, @Nullable Tickets<R> tickets) {
     long table = operations.count() == 0 ? NO_TABLE : desk.tableOf(operations.item(0).shardId());
-    Runnable release = scheduler.admit(table, heapBytes(request, operations));
+    long bytes = heapBytes(request, operations);
+    Runnable release = scheduler.admit(table, bytes);
     if (release == null) {
       return completedFuture(refuseAll(operations, RequestRefusals.BUSY, table));
     }
@@ -196,7 +200,7 @@ public final class DataService {
         new PendingCall.Terms<>(
             tickets,
             () -> withReceipt(loadOf(table), desk),
-            scheduler::areReadsWaitingForMemory,
+            callers.callOf(Callers.connection(), () -> scheduler.mayKeepOthersOut(table, bytes)),
             end);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);

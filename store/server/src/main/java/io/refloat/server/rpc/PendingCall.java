@@ -1,6 +1,7 @@
 package io.refloat.server.rpc;
 
 import io.grpc.Status;
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.TrackedReply;
@@ -17,7 +18,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +35,9 @@ final class PendingCall<A, R> {
 
   /** A client limits the calls that it has heard nothing of, so the first part comes sooner. */
   private static final Duration FIRST_HOLD = HOLD.dividedBy(100);
+
+  /** For a reply whose caller has just left another unread, if it is in the way of others. */
+  private static final Duration AFTER_AN_UNREAD_REPLY = Duration.ofMillis(20);
 
   /** The calls of one method whose callers hold a ticket for the next part. */
   static final class Tickets<R> {
@@ -54,13 +57,12 @@ final class PendingCall<A, R> {
    *
    * @param tickets null if the caller wants one whole reply
    * @param load begins a part's progress with what the caller should know of the server's load
-   * @param isMemoryWanted whether reads are waiting for the memory that answers hold
    * @param release gives back the memory of the request
    */
   record Terms<R>(
       @Nullable Tickets<R> tickets,
       Supplier<Progress.Builder> load,
-      BooleanSupplier isMemoryWanted,
+      WaitingCallers.Call standing,
       Runnable release) {}
 
   private record Answers<A>(List<Integer> indexes, List<A> values, long bytes, MemoryMeter meter) {}
@@ -108,6 +110,9 @@ final class PendingCall<A, R> {
   /** So many more groups will be answered, besides the first. */
   void expect(int groups) {
     holds.addAndGet(groups);
+    if (groups > 0) {
+      terms.standing().beginsToWait();
+    }
   }
 
   /** Whether nobody will hear any further answer. */
@@ -124,6 +129,9 @@ final class PendingCall<A, R> {
     boolean kept;
     synchronized (this) {
       itemsLeft -= indexes.size();
+      if (itemsLeft == 0) {
+        terms.standing().waitsNoMore();
+      }
       kept = !over && !indexes.isEmpty();
       if (kept) {
         ready.add(new Answers<>(indexes, values, bytes, meter));
@@ -172,13 +180,28 @@ final class PendingCall<A, R> {
             });
     deliver(part);
     if (!part.reply().sent().isDone()) {
-      long bytes = part.answers().stream().mapToLong(Answers::bytes).sum();
-      // Our own client has given a reply up by then, however slow its link.
-      var unread =
-          new SlowCallerTimeout(
-              environment, Limits.CALL_TIMEOUT, () -> isInTheWay(bytes), part.reply()::abandon);
-      part.reply().sent().whenComplete((_, _) -> unread.cancel());
+      awaitReading(part.reply(), part.answers().stream().mapToLong(Answers::bytes).sum());
     }
+  }
+
+  /** A slow link gets its time, unless that is at other callers' cost. */
+  private void awaitReading(TrackedReply<R> reply, long bytes) {
+    WaitingCallers.Call standing = terms.standing();
+    var anySize = Deadline.after(environment, SlowCallerTimeout.USUAL);
+    var unread =
+        new SlowCallerTimeout(
+            environment,
+            standing.followsUnreadReply() ? AFTER_AN_UNREAD_REPLY : Limits.CALL_TIMEOUT,
+            Limits.LONGEST_TRANSFER,
+            () ->
+                anySize.hasPassed()
+                    ? standing.isMemoryWantedByOthers() || standing.isRoomWanted()
+                    : holdsMuch(bytes) && standing.isMemoryWantedByOthers(),
+            () -> {
+              standing.wasLeftUnread();
+              reply.abandon();
+            });
+    reply.sent().whenComplete((_, _) -> unread.cancel());
   }
 
   /** A bug here has changed no shard, so it fails this call, and need not end the process. */
@@ -274,7 +297,8 @@ final class PendingCall<A, R> {
         new SlowCallerTimeout(
             environment,
             HOLD,
-            () -> hasBeenOutFor(HOLD, leftNanos) && isInTheWay(0),
+            () ->
+                hasBeenOutFor(HOLD, leftNanos) && holdsMuch(0) && terms.standing().isMemoryWanted(),
             () -> {
               if (tickets.calls.remove(ticket) != null) {
                 environment.start("abandon", this::abandon);
@@ -287,13 +311,13 @@ final class PendingCall<A, R> {
     return leftNanos.isDone() && environment.since(leftNanos.join()).compareTo(time) >= 0;
   }
 
-  /** Whether others wait for memory, of which this call holds a good piece for its caller. */
-  private boolean isInTheWay(long unsentBytes) {
+  /** Whether this call holds a good piece of the memory for its caller. */
+  private boolean holdsMuch(long unsentBytes) {
     long held;
     synchronized (this) {
       held = unsentBytes + readyBytes;
     }
-    return held >= MemoryMeter.SMALL_READ_BYTES && terms.isMemoryWanted().getAsBoolean();
+    return held >= MemoryMeter.SMALL_READ_BYTES;
   }
 
   /** Gives the call up, if its caller leaves while it waits for {@code reply}. */

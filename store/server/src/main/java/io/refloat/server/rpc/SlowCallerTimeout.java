@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A wait for a caller, which is cut short if what is kept for that caller is in others' way. */
 final class SlowCallerTimeout implements Environment.Alarm {
-  /** A caller that has not taken a reply, or asked for the next part, by now never will. */
-  private static final Duration LONGEST = Limits.CALL_TIMEOUT.multipliedBy(2);
+  /** A caller that has not asked for the next part by now never will. */
+  static final Duration USUAL = Limits.CALL_TIMEOUT.multipliedBy(2);
 
-  private static final Duration LOOK_EVERY = LONGEST.dividedBy(10);
+  private static final Duration LOOK_EVERY = USUAL.dividedBy(10);
 
   private final Environment environment;
   private final BooleanSupplier isInTheWay;
@@ -24,10 +24,20 @@ final class SlowCallerTimeout implements Environment.Alarm {
   /** Runs {@code giveUp} unless it is cancelled first, and no sooner than {@code shortest}. */
   SlowCallerTimeout(
       Environment environment, Duration shortest, BooleanSupplier isInTheWay, Runnable giveUp) {
+    this(environment, shortest, USUAL, isInTheWay, giveUp);
+  }
+
+  /** The same, but what is in nobody's way is kept for {@code longest}. */
+  SlowCallerTimeout(
+      Environment environment,
+      Duration shortest,
+      Duration longest,
+      BooleanSupplier isInTheWay,
+      Runnable giveUp) {
     this.environment = environment;
     this.isInTheWay = isInTheWay;
     this.giveUp = giveUp;
-    lookAfter(shortest, LONGEST.minus(shortest));
+    lookAfter(shortest, longest.minus(shortest));
   }
 
   @Override

@@ -118,6 +118,11 @@ public final class RequestScheduler implements AutoCloseable {
     }
   }
 
+  /** Whether other calls may be refused while one that was admitted with so much is held. */
+  public synchronized boolean mayKeepOthersOut(long table, long bytes) {
+    return bytes > countedOfOversized() || roomFor(table) <= 0;
+  }
+
   /** Whether a call of this size might be admitted, and so is worth parsing. */
   public synchronized boolean hasRoomFor(long bytes) {
     return !(hasOversizedCall && isOversized(bytes));

@@ -35,7 +35,8 @@ class CallRunnerTest {
     var gets = new GetsThatStopHalfway(waste);
     var reply = new TrackedReply<List<Boolean>>();
     var terms =
-        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, new WaitingCallers(() -> false).callOf("caller"), () -> {});
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget, Runnable::run);
 
@@ -65,7 +66,10 @@ class CallRunnerTest {
     var released = new CompletableFuture<Boolean>();
     var terms =
         new PendingCall.Terms<List<Boolean>>(
-            null, Progress::newBuilder, () -> false, () -> released.complete(true));
+            null,
+            Progress::newBuilder,
+            new WaitingCallers(() -> false).callOf("caller"),
+            () -> released.complete(true));
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget, Runnable::run);
 
@@ -90,7 +94,10 @@ class CallRunnerTest {
     var released = new CompletableFuture<Boolean>();
     var terms =
         new PendingCall.Terms<List<Boolean>>(
-            null, Progress::newBuilder, () -> false, () -> released.complete(true));
+            null,
+            Progress::newBuilder,
+            new WaitingCallers(() -> false).callOf("caller"),
+            () -> released.complete(true));
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler =
         new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20), Runnable::run);
@@ -225,7 +232,8 @@ class CallRunnerTest {
       GetsThatStopHalfway items, SimulatedNode node, CallRunner.Context context) {
     var reply = new TrackedReply<List<Boolean>>();
     var terms =
-        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, new WaitingCallers(() -> false).callOf("caller"), () -> {});
     var call = new PendingCall<>(items, terms, node, reply);
     var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
     new CallRunner<>(items, call, scheduler, node).start(context);

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
@@ -24,14 +23,33 @@ class UnreadRepliesTest {
   private static final int ROW_BYTES = 10 << 20;
 
   @Test
-  void anUnreadReplyMakesWayOnceOurOwnClientWouldHaveGivenItUp() {
+  void anUnreadReplyMakesWayForAnotherCaller() {
     anotherReadWaitsAtMost(ofSeconds(6), 1);
   }
 
   @Test
-  @KnownBug(id = "K29", failsWith = "to be less than: 6S")
   void aBacklogOfUnreadRepliesHoldsUpAnotherReadNoLongerThanOneDoes() {
     anotherReadWaitsAtMost(ofSeconds(6), 4);
+  }
+
+  @Test
+  void aSlowReaderThatHoldsUpOnlyItselfKeepsItsReply() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment server = simulation.driver();
+          var scheduler =
+              new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
+          var callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
+          var first = read(server, scheduler, callers.callOf("slow"));
+          server.sleep(ofMillis(10));
+          var second = read(server, scheduler, callers.callOf("slow"));
+
+          server.sleep(ofSeconds(30));
+
+          assertThat(first.sent().complete(true)).as("it had not been given up").isTrue();
+          assertThat(second.get()).containsExactly(true);
+        });
   }
 
   private static void anotherReadWaitsAtMost(Duration longest, int unread) {
@@ -41,23 +59,24 @@ class UnreadRepliesTest {
           Environment server = simulation.driver();
           var scheduler =
               new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
+          var callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
           for (int call = 0; call < unread; call++) {
-            read(server, scheduler);
+            read(server, scheduler, callers.callOf("deaf"));
             server.sleep(ofMillis(10));
           }
 
           Duration sent = simulation.elapsed();
-          assertThat(read(server, scheduler).get()).containsExactly(true);
+          assertThat(read(server, scheduler, callers.callOf("other")).get()).containsExactly(true);
 
           assertThat(simulation.elapsed().minus(sent)).isLessThan(longest);
         });
   }
 
-  private static TrackedReply<List<Boolean>> read(Environment server, RequestScheduler scheduler) {
+  private static TrackedReply<List<Boolean>> read(
+      Environment server, RequestScheduler scheduler, WaitingCallers.Call standing) {
     var reply = new TrackedReply<List<Boolean>>();
     var terms =
-        new PendingCall.Terms<List<Boolean>>(
-            null, Progress::newBuilder, scheduler::areReadsWaitingForMemory, () -> {});
+        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, standing, () -> {});
     var get = new LargeGet();
     var call = new PendingCall<>(get, terms, server, reply);
     var runner = new CallRunner<>(get, call, scheduler, server);

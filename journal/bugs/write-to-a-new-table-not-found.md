@@ -1,0 +1,16 @@
+# A write to a table that had been made again was told that it was dropped
+
+Id: CN7. Status: fixed.
+
+Found by: an independent test of clients at `3267f43f`.
+
+**How it showed.** A table was dropped and created. Then a client whose map was late wrote to it, and its connection to the server ended. It got `NOT_FOUND`, though the table existed throughout the request.
+
+**Cause.** A write that may have reached the old table must not go on to the new one, and the router gave it up with the code for a missing table.
+
+**Fix.** It ends as `ABORTED`, with an unknown effect, which tells the caller to begin again. Work that is pinned to the old table still gets `NOT_FOUND`.
+To send it again unasked is safe only if the drop came before the request. The client cannot tell that without asking the coordinator for the new table's age, which was not built.
+
+**Test.** `WriteTest.aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused` was seen to fail.
+
+**Cost.** None.
