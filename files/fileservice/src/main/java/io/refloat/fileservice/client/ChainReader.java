@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.environment.UsualDelay;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Log;
@@ -41,6 +42,10 @@ final class ChainReader implements LogReader {
   private final NamespaceClient names;
   private final Retries retries;
   private final FollowedLengths followed;
+
+  /** Of lookups. Where they are slow so is the writer, and looking for it would slow it further. */
+  private final UsualDelay lookups = new UsualDelay(WATCH_CURRENT);
+
   private final long end;
   private SegmentChain chain;
   private @Nullable SegmentCursor cursor;
@@ -138,7 +143,9 @@ final class ChainReader implements LogReader {
     }
     Duration wait = whole.minus(environment.since(start));
     try {
+      long asked = environment.nanos();
       reload();
+      lookups.record(environment.since(asked));
     } catch (StorageException e) {
       if (e.reason() == Reason.UNAVAILABLE && watchAll(wait)) {
         return true;
@@ -159,18 +166,22 @@ final class ChainReader implements LogReader {
     try {
       // A caller that will not wait wants to know how things stand now.
       if (follower == null || !follower.isWaitingFor(position) || !wait.isPositive()) {
-        Duration hold = wait.isPositive() ? WATCH_CURRENT : Duration.ZERO;
+        Duration hold = wait.isPositive() ? stretched(WATCH_CURRENT) : Duration.ZERO;
         follower = LogTailPoll.ofCurrent(nodes, current, position, hold);
       }
-      return take(follower.await(shorter(wait, WATCH_CURRENT)));
+      return take(follower.await(shorter(wait, stretched(WATCH_CURRENT))));
     } catch (StorageException e) {
       reload(); // for the next try: the writer may have sealed it and gone elsewhere
       throw e;
     }
   }
 
+  private Duration stretched(Duration usual) {
+    return usual.plus(lookups.times(2));
+  }
+
   private boolean watchAll(Duration wait) {
-    Duration hold = shorter(wait, WATCH_ALL);
+    Duration hold = shorter(wait, stretched(WATCH_ALL));
     return take(LogTailPoll.ofAll(nodes, chain.open(), position, hold).await(hold));
   }
 
