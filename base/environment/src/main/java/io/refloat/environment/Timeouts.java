@@ -128,6 +128,13 @@ public record Timeouts(
     return lag.dividedBy(10);
   }
 
+  /**
+   * For a call that waits for the coordinator's log. One that is slower than this ends its term.
+   */
+  public RetryPatience forARecord() {
+    return new RetryPatience(call, call.plus(giveUp()));
+  }
+
   /** One try at a call that may queue for a file node's disk. */
   public Duration diskCall() {
     return call.multipliedBy(2);

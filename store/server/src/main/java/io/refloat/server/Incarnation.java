@@ -87,7 +87,7 @@ final class Incarnation {
             new FileReports(
                 number,
                 process.coordinator(),
-                settings.timeouts().call(),
+                settings.timeouts().forARecord(),
                 lifetime,
                 () -> process.network().version().allows(ClusterVersion.V9)));
     var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());

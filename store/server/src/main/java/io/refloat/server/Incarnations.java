@@ -125,9 +125,14 @@ final class Incarnations {
         Supplier<JoinRequest> timed =
             () -> request.toBuilder().setClock(process.clock().report()).build();
         JoinReply reply =
-            process
-                .coordinator()
-                .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
+            timeouts
+                .forARecord()
+                .call(
+                    environment,
+                    timeout ->
+                        process
+                            .coordinator()
+                            .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeout))
                 .get();
         process.witnesses().told(sentMicros, reply.getTime());
         process.network().version().learn(new ClusterVersion(reply.getClusterVersion()));

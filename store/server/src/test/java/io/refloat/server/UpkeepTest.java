@@ -97,6 +97,17 @@ class UpkeepTest {
   }
 
   @Test
+  void aFlushEndsThoughEveryAnswerToItsReportIsLate() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          bed.simulation.links().delay("coordinator", ofMillis(1_700));
+          server.obey(shard.flush(1));
+        });
+  }
+
+  @Test
   void anHeirPutsOffTheFlushOfItsBequestWhileItsLogIsSlow() {
     Testbed.runWithShard(
         2,

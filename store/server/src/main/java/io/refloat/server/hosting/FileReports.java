@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.OpenSources;
@@ -30,7 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,21 +54,21 @@ public final class FileReports {
 
   private final long incarnation;
   private final ActiveCoordinator coordinator;
-  private final Duration callTimeout;
+  private final RetryPatience patience;
   private final Lifetime lifetime;
   private final Signal work;
   private final BooleanSupplier mayRepeatCommands;
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
-  private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
+  private final Queue<Recorded<?>> recent = new ConcurrentLinkedQueue<>();
 
   public FileReports(
       long incarnation,
       ActiveCoordinator coordinator,
-      Duration callTimeout,
+      RetryPatience patience,
       Lifetime lifetime,
       BooleanSupplier mayRepeatCommands) {
     this.mayRepeatCommands = mayRepeatCommands;
-    this.callTimeout = callTimeout;
+    this.patience = patience;
     this.incarnation = incarnation;
     this.coordinator = coordinator;
     this.lifetime = lifetime;
@@ -91,13 +92,15 @@ public final class FileReports {
 
   /** Blocks, and tries only once: an open that fails is sent again. */
   ListShardFilesReply listRecorded(ListShardFilesRequest request) {
-    return coordinator.call(MembershipGrpc.getListShardFilesMethod(), request, callTimeout).join();
+    return coordinator
+        .call(MembershipGrpc.getListShardFilesMethod(), request, patience.longest())
+        .join();
   }
 
   /** Never blocks, and tries only once: whatever has moved is reported in each round. */
   void reportMoves(List<MovedFile> moved) {
     var request = RecordFilesRequest.newBuilder().setIncarnation(incarnation).addAllMoved(moved);
-    coordinator.call(MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
+    coordinator.call(MembershipGrpc.getRecordFilesMethod(), request.build(), patience.usual());
   }
 
   /** Keeps opens that a generation has ordered, for its successor. Never blocks. */
@@ -129,21 +132,21 @@ public final class FileReports {
 
   private void keepForSuccessor(long generation, Consumer<RecordFilesRequest.Builder> news) {
     if (mayRepeatCommands.getAsBoolean()) {
-      Supplier<CompletableFuture<?>> call =
-          () -> {
+      Function<Duration, CompletableFuture<RecordFilesReply>> call =
+          timeout -> {
             var request = RecordFilesRequest.newBuilder().setIncarnation(incarnation);
             news.accept(request);
             return coordinator.call(
-                MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
+                MembershipGrpc.getRecordFilesMethod(), request.build(), timeout);
           };
       keep(call, List.of(), generation);
     }
   }
 
-  private void keep(
-      Supplier<? extends CompletableFuture<?>> call, List<Long> epochs, long generation) {
+  private <R> void keep(
+      Function<Duration, CompletableFuture<R>> call, List<Long> epochs, long generation) {
     recent.add(
-        new Recorded(call, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
+        new Recorded<>(call, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
   }
 
   /** The coordinator has outlived what it recorded before then, so storage knows of that too. */
@@ -197,7 +200,8 @@ public final class FileReports {
 
   private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request, List<Long> epochs)
       throws InterruptedException {
-    Supplier<CompletableFuture<R>> call = () -> coordinator.call(method, request, callTimeout);
+    Function<Duration, CompletableFuture<R>> call =
+        timeout -> coordinator.call(method, request, timeout);
     while (true) {
       long generation = repeatToSuccessor();
       try {
@@ -216,7 +220,7 @@ public final class FileReports {
   /** Returns the generation that has now heard every earlier report. */
   private long repeatToSuccessor() throws InterruptedException {
     long generation = coordinator.generation();
-    for (Recorded report : recent) {
+    for (Recorded<?> report : recent) {
       if (report.generation().get() < generation) {
         try {
           callUntilAnswered(report.call());
@@ -230,12 +234,12 @@ public final class FileReports {
   }
 
   /** Throws only if the coordinator finds the request invalid. */
-  private <R> R callUntilAnswered(Supplier<? extends CompletableFuture<? extends R>> call)
+  private <R> R callUntilAnswered(Function<Duration, CompletableFuture<R>> call)
       throws InterruptedException, ExecutionException {
     Environment environment = lifetime.environment();
     for (int failures = 1; ; failures++) {
       try {
-        return call.get().get();
+        return patience.call(environment, call).get();
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
           throw e;
@@ -248,8 +252,8 @@ public final class FileReports {
     }
   }
 
-  private record Recorded(
-      Supplier<? extends CompletableFuture<?>> call,
+  private record Recorded<R>(
+      Function<Duration, CompletableFuture<R>> call,
       List<Long> epochs,
       long nanos,
       AtomicLong generation) {}

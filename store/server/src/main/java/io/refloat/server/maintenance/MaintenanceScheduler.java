@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
 import io.refloat.server.hosting.FlushTracker;
 import io.refloat.server.hosting.HostedShard;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks over the shards one to ten times a second, and starts the flushes and compactions due. */
 public final class MaintenanceScheduler {
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration CHEAP_LOOK = Duration.ofMillis(10);
   private static final int MOST_TICKS_BETWEEN_LOOKS = 10;
 
   /** So many looks are taken while the log grows by the least that calls for a flush. */
@@ -169,9 +171,23 @@ public final class MaintenanceScheduler {
         ticksSinceLook = 0;
         logOffsetAtLook = host.log().end().offset();
         stepsAtLook = host.clock().steps();
+        long start = host.lifetime().environment().nanos();
         lookOverShards(busy, recovering);
+        restAfterLook(start);
       }
       wasCalled = host.flushWanted().await(TICK);
+    }
+  }
+
+  /**
+   * Every flush that ends calls for a look, and with thousands of shards those would fill a
+   * processor.
+   */
+  private void restAfterLook(long startNanos) throws InterruptedException {
+    Environment environment = host.lifetime().environment();
+    long took = environment.nanos() - startNanos;
+    if (took > CHEAP_LOOK.toNanos()) {
+      environment.sleep(Duration.ofNanos(Math.min(3 * took, 5 * TICK.toNanos())));
     }
   }
 
@@ -198,7 +214,7 @@ public final class MaintenanceScheduler {
     findHeavyTables(sights);
     var due = new ArrayList<Due>();
     addAwaited(sights, due);
-    addLargest(sights, due);
+    addLargest(sights, recovering, due);
     addOverdue(sights, busy, due);
     queue.replace(due);
     flushABequest(sights, busy);
@@ -278,8 +294,10 @@ public final class MaintenanceScheduler {
    * Frees the most memory with the fewest files. What a recovery has set aside does not count: it
    * is mostly given back unused, and flushing would take processors from that very recovery.
    */
-  private void addLargest(List<ShardSample> sights, List<Due> due) {
-    long excess = memory.tableBytes() - thresholds.memoryBytes();
+  private void addLargest(List<ShardSample> sights, boolean recovering, List<Due> due) {
+    // Replays stop at the threshold. Freeing only what is above it would let in one for each look.
+    long forReplays = recovering ? thresholds.memoryBytes() / 8 : 0;
+    long excess = memory.tableBytes() + forReplays - thresholds.memoryBytes();
     if (excess <= 0) {
       return;
     }

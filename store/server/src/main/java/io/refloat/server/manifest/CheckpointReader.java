@@ -84,15 +84,27 @@ public final class CheckpointReader {
     }
   }
 
+  /** Reads the manifest, so that a shard with several dead logs need not read theirs in turn. */
+  public void readAhead() {
+    lock.lock();
+    try {
+      read();
+    } catch (RuntimeException _) {
+      // Whoever needs it tries again, and fails its shard's open.
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Begins to read the end of a run, for whoever is first to ask for it {@link #prefetched}. */
   public void prepare(CheckpointedRun run, Executor threads) {
     prepared.put(new RunPlace(run.path(), run.offset()), run.prefetched(threads));
   }
 
   /** The same run, with the read of its end begun. */
-  public CheckpointedRun prefetched(CheckpointedRun run) {
+  public CheckpointedRun prefetched(CheckpointedRun run, Executor threads) {
     CheckpointedRun begun = prepared.remove(new RunPlace(run.path(), run.offset()));
-    return begun != null ? begun : run.prefetched();
+    return begun != null ? begun : run.prefetched(threads);
   }
 
   /** What is left of some files that were given up. Blocks as {@link #runsOf} does. */

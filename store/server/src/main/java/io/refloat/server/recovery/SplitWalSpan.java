@@ -68,6 +68,11 @@ final class SplitWalSpan {
     return bytes;
   }
 
+  /** Whether no other heir can have edits here. */
+  synchronized boolean isAllAskedFor(EditQuery wanted) {
+    return wanted.flushedThrough().keySet().containsAll(groups.keySet());
+  }
+
   synchronized boolean stillHas(EditQuery wanted) {
     return (stoppedAt == EditAnswer.WHOLE || wanted.mayStopEarly())
         && wanted.flushedThrough().keySet().stream().noneMatch(handedOver::contains);

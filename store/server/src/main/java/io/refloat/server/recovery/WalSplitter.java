@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ public final class WalSplitter {
   private final Environment environment;
   private final ServerCounters counters;
   private final Semaphore smallTurns = new Semaphore(SMALL_AT_ONCE, true);
+  private final AtomicInteger slowTakers = new AtomicInteger();
   private final Semaphore turns = new Semaphore(READ_AT_ONCE, true);
 
   /** The one asked for longest ago comes first. Guarded by this, as are the slots' fields. */
@@ -110,7 +112,13 @@ public final class WalSplitter {
    */
   public Optional<EditAnswer> take(EditQuery wanted, Duration wait) throws InterruptedException {
     try {
-      return environment.await(slotFor(wanted).split, wait).take(wanted);
+      Slot slot = slotFor(wanted);
+      SplitWalSpan split = environment.await(slot.split, wait);
+      Optional<EditAnswer> answer = split.take(wanted);
+      if (split.isAllAskedFor(wanted)) {
+        stopWaitingForHeirs(slot);
+      }
+      return answer;
     } catch (TimeoutException _) {
       return Optional.empty();
     } catch (ExecutionException e) {
@@ -230,6 +238,31 @@ public final class WalSplitter {
         environment.after(KEPT_USUALLY, () -> expire(key));
       }
     }
+  }
+
+  private synchronized void stopWaitingForHeirs(Slot slot) {
+    slot.askedNanos = environment.nanos() - slot.keptNanos;
+  }
+
+  /**
+   * Runs work that takes one piece a little at a time. No more of those run at once than pieces
+   * fit, or each would push the others' out.
+   */
+  void takeSlowly(Lifetime.Work work) throws InterruptedException {
+    while (!tryAddSlowTaker()) {
+      environment.sleep(LOOK_FOR_ROOM_EVERY);
+    }
+    try {
+      work.run();
+    } finally {
+      slowTakers.decrementAndGet();
+    }
+  }
+
+  private boolean tryAddSlowTaker() {
+    int now = slowTakers.get();
+    return now < Math.max(memoryBytes.getAsLong() / (2 * PIECE_BYTES), 1)
+        && slowTakers.compareAndSet(now, now + 1);
   }
 
   private synchronized void forget(Slot slot) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -112,6 +113,7 @@ final class WalTailFetcher {
 
   void start() {
     heir.lifetime().start("gather-edits", this::gather);
+    manifest.ifPresent(it -> heir.lifetime().start("read-manifest", it::readAhead));
   }
 
   Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(UnflushedEdits bequest) {
@@ -130,7 +132,8 @@ final class WalTailFetcher {
       return runs;
     }
     tailOf(bequest.epoch().value()).alsoHold(wanted);
-    return runs.stream().map(run -> manifest.orElseThrow().prefetched(run)).toList();
+    Executor threads = work -> heir.lifetime().environment().start("read-run", work);
+    return runs.stream().map(run -> manifest.orElseThrow().prefetched(run, threads)).toList();
   }
 
   Map<StoragePath, List<FileRemains>> lostRuns() {
@@ -236,19 +239,28 @@ final class WalTailFetcher {
 
   /** It must not be what fills the disks, and ends at storage's first refusal. */
   private void spill() throws InterruptedException {
-    long missing = tails.values().stream().mapToLong(WalTail::missingBytes).sum();
-    var works = new AtomicBoolean(spilled.hasRoomFor(missing));
+    List<WalTail> incomplete = tails.values().stream().filter(it -> it.missingBytes() > 0).toList();
+    if (!spilled.hasRoomFor(incomplete.stream().mapToLong(WalTail::bytes).sum())) {
+      return;
+    }
+    // A later pass would make them give these up, and then only the log would have them.
+    incomplete.forEach(it -> heir.memory().release(it.dropEdits()));
+
+    var works = new AtomicBoolean(true);
     List<WalPiece> inOrder = List.copyOf(pieces);
     inLanes(
         inOrder.size(),
         index -> {
           WalPiece piece = inOrder.get(index);
-          Iterator<WalTail> lacking =
-              tails.values().stream().filter(it -> it.lacks(piece)).iterator();
-          if (works.get()
-              && lacking.hasNext()
-              && !spilled.write(piece, () -> fetchNextFew(piece, lacking))) {
-            works.set(false);
+          Iterator<WalTail> lacking = incomplete.stream().filter(it -> it.lacks(piece)).iterator();
+          if (works.get() && lacking.hasNext()) {
+            heir.stretches()
+                .takeSlowly(
+                    () -> {
+                      if (!spilled.write(piece, () -> fetchNextFew(piece, lacking))) {
+                        works.set(false);
+                      }
+                    });
           }
         });
   }

@@ -10,12 +10,15 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +112,48 @@ class AbandonLostTest {
           abandonAll(cluster, LostFile.Kind.RUNS);
 
           assertSurvivors(cluster, "1-old-file", "2-new-file", "4-tail");
+        });
+  }
+
+  @Test
+  @KnownBug(id = "N35", failsWith = "servers that were declared dead")
+  void anHeirThatHasOpenedLostRunsIsNotEvictedForThem() {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          var noise = new byte[2 << 20];
+          cluster.simulation.random().nextBytes(noise);
+          cluster
+              .client
+              .table("t")
+              .write(
+                  RowChange.of("5-run").put("f", "q", Base64.getEncoder().encodeToString(noise)));
+          cluster.sleep(Duration.ofSeconds(15));
+          cluster.client.table("t").write(RowChange.of("4-tail").put("f", "q", "x"));
+          cluster.kill(owner.getName());
+          cluster.await(
+              "it is recovered",
+              () ->
+                  cluster.status().getRecoveriesList().stream()
+                      .anyMatch(it -> it.getOpenedMicros() > 0));
+          // A reader that has a file open would go on seeing its bytes.
+          cluster.serverFaults =
+              Faults.on(
+                  Faults.Call.READ_FILE,
+                  StorageLayout.aheadFolder(owner.getIncarnation()),
+                  new Faults.Fate.Refuse());
+          cluster.client.table("t").write(RowChange.of("6-own").put("f", "q", "x"));
+          cluster
+              .storage
+              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
+              .forEach(cluster.storage::delete);
+          cluster.sleep(Duration.ofSeconds(10));
+
+          abandonAll(cluster, LostFile.Kind.RUNS);
+          assertThat(cluster.client.table("t").get("4-tail")).isPresent();
+          assertThat(cluster.status().getRecoveriesCount())
+              .as("servers that were declared dead")
+              .isOne();
         });
   }
 

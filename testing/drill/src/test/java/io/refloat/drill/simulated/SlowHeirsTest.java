@@ -61,7 +61,7 @@ class SlowHeirsTest {
   private record Outage(long sinceNanos, Set<AssignmentEpoch> tries) {}
 
   @ParameterizedTest
-  @CsvSource({"23, 1000", "20, 2000"})
+  @CsvSource({"23, 1000", "20, 2000", "4, 3000"})
   void noShardIsTakenFromALiveHeirMoreThanTwice(long seed, int leastMillis) {
     Simulation.run(
         seed,
