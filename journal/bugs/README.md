@@ -6,6 +6,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open |
@@ -372,3 +373,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
+| SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
+| OT1 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
+| OT2 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |

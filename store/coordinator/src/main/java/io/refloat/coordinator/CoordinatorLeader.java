@@ -23,6 +23,7 @@ import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.detection.LivenessMonitor;
+import io.refloat.coordinator.gc.ExhaustionWatch;
 import io.refloat.coordinator.gc.GarbageCollector;
 import io.refloat.coordinator.gc.UndoExpiry;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
@@ -219,6 +220,8 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
         case Effect.DiscardTransfer transfer -> transfers.discard(transfer);
         case Effect.ExpectHandover handover -> assignments.expect(handover);
         case Effect.Verify order -> checks.verify(order);
+        case Effect.AwaitExhaustion(var operation) ->
+            term.engine().post(new ExhaustionWatch(term, operation)::schedule);
         case Effect.Start(var call) -> call.run();
       }
     }

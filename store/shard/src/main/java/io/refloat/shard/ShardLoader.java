@@ -37,6 +37,10 @@ final class ShardLoader {
   ReadView load(Salvage salvage, List<SortedFile> salvaged) {
     try (var dedup = new DedupLoader(context, history)) {
       return load(dedup, salvage, salvaged);
+    } catch (CorruptDataException e) {
+      ReadView.plus(opening.files(), opening.cleared())
+          .forEach(file -> context.cache().forgetEndOf(file.path()));
+      throw e;
     }
   }
 

@@ -45,6 +45,9 @@ public sealed interface Effect {
 
   record VerifyLoad(ProcedureId operation, long load, List<Long> files) implements Verify {}
 
+  /** Answers an operation if disks have no room for flushes before it has committed. */
+  record AwaitExhaustion(ProcedureId operation) implements Effect {}
+
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}
 }

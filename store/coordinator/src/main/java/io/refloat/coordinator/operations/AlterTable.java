@@ -14,6 +14,7 @@ import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.admin.SnapshotOrigin;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public record AlterTable(
     boolean undoable,
     Optional<Seen> seen)
     implements Operation {
+  private static final Duration LONGEST_FENCE = Duration.ofMinutes(1);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(200);
+
   /** Ids are never used again, so these tell a table or family from a later one of its name. */
   public record Seen(long tableId, int lastFamilyId) {}
 
@@ -106,6 +110,12 @@ public record AlterTable(
 
   /** A raised limit on age ends in the same record, so that no server is left to guess when. */
   private Next alter(Step<ClusterState, ClusterChange, Effect> step) {
+    // The schema cannot count as spread until their logs are fenced, which may be never.
+    if (!tableIn(step.state()).servers().stream().allMatch(step.state().servers()::isLiving)) {
+      return step.elapsed().compareTo(LONGEST_FENCE) < 0
+          ? step.waitFor(table, LOOK_AGAIN)
+          : step.fail("the log of a dead server of the table cannot be fenced");
+    }
     TableDescriptor schema = tableIn(step.state()).schema();
     // Until the cluster first has a time it has no cells, and the servers' round settles the end.
     boolean endsALimit =

@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -80,7 +81,12 @@ public record ReplaceRows(
   }
 
   private Next flush(Step<ClusterState, ClusterChange, Effect> step) {
-    if (step.isAnswered()) {
+    if (mayRenew(step.state())) {
+      step.send(new Effect.AwaitExhaustion(step.id()));
+    }
+    // A restore is answered once it is verified, and a truncation if disks are exhausted.
+    if (step.isAnswered()
+        && (!snapshot.isEmpty() || renewal(step).filter(TableRenewal::canBegin).isPresent())) {
       return step.done();
     }
     Optional<ShardState> fragmented = fragmentedShard(step.state());
@@ -135,6 +141,9 @@ public record ReplaceRows(
    * would go too, and a retry would bring one back.
    */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
+    if (renewal(step).filter(TableRenewal::canBegin).isPresent()) {
+      return step.done();
+    }
     List<ShardState> shards = shardsIn(step.state());
     if (keepsTable(step.state()) && shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
       return step.fail("the server of one of the shards died; try again once it serves");
@@ -143,6 +152,10 @@ public record ReplaceRows(
   }
 
   private Next replace(Step<ClusterState, ClusterChange, Effect> step) {
+    Optional<TableRenewal> unflushed = renewal(step).filter(it -> !it.isFlushedAndClosed());
+    if (unflushed.isPresent()) {
+      return unflushed.get().begin();
+    }
     Optional<TableState> old = step.state().tableNamed(table);
     if (undoable) {
       old.ifPresent(it -> SnapshotSteps.forUndo(step).take(it, range, origin()));
@@ -161,7 +174,23 @@ public record ReplaceRows(
   }
 
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {
-    return ShardSteps.open(step, shardsIn(step.state()));
+    return renewal(step)
+        .filter(TableRenewal::hasBegun)
+        .map(TableRenewal::finish)
+        .orElseGet(() -> ShardSteps.open(step, shardsIn(step.state())));
+  }
+
+  private boolean mayRenew(ClusterState state) {
+    return origin() == SnapshotOrigin.TRUNCATE
+        && !undoable
+        && !ClusterVersion.V9.isAfter(state.version().active());
+  }
+
+  private Optional<TableRenewal> renewal(Step<ClusterState, ClusterChange, Effect> step) {
+    return step.state()
+        .tableNamed(table)
+        .filter(_ -> mayRenew(step.state()))
+        .map(it -> new TableRenewal(step, it));
   }
 
   /** None, if a dropped table is restored. */

@@ -36,8 +36,8 @@ record ShardWalk(
   /** A close may have to flush, and a server that is long over one is evicted. */
   private static final int CLOSES_PER_SERVER = 32;
 
-  /** Leaves as long again to reopen the shards, within the minute that one may be offline. */
-  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(30);
+  /** Leaves time to reopen the shards, within the minute that one may be offline. */
+  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(45);
 
   /** Flushes the shards while they serve, and perhaps compacts them, at leisure. */
   Optional<ShardState> maintain(boolean compact) {

@@ -78,6 +78,11 @@ public final class BlockCache {
     return new HotBlocks(byFile);
   }
 
+  /** Unlike a block, the end of a file is cached before it has been checked. */
+  public void forgetEndOf(StoragePath file) {
+    blocks.remove(new Key(file, CachedFileTail.CACHED_AS, 0));
+  }
+
   void markHot(StoragePath file, long offset) {
     for (int read = 0; read < READS_OF_A_HOT_BLOCK; read++) {
       var _ = getIfPresent(file, offset);

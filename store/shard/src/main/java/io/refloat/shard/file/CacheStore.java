@@ -15,6 +15,8 @@ sealed interface CacheStore<K> permits TinyLfuStore, LruStore {
 
   void put(K key, byte[] block);
 
+  void remove(K key);
+
   long bytes();
 
   long capacity();

@@ -14,7 +14,7 @@ record CachedFileTail(FileReader file, StoragePath path, BlockCache cache) imple
   private static final int BYTES = 16 << 10;
 
   /** No block lies there, so it can stand for the end in the cache. */
-  private static final long CACHED_AS = -1;
+  static final long CACHED_AS = -1;
 
   @Override
   public long length() {

@@ -42,6 +42,12 @@ final class LruStore<K> implements CacheStore<K> {
   }
 
   @Override
+  public synchronized void remove(K key) {
+    Resident removed = oldestFirst.remove(key);
+    bytes -= removed == null ? 0 : removed.weight;
+  }
+
+  @Override
   public synchronized long bytes() {
     return bytes;
   }

@@ -30,6 +30,11 @@ final class TinyLfuStore<K> implements CacheStore<K> {
   }
 
   @Override
+  public void remove(K key) {
+    blocks.invalidate(key);
+  }
+
+  @Override
   public long bytes() {
     return eviction().weightedSize().orElseThrow();
   }

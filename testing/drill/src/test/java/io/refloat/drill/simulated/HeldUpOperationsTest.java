@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.refloat.client.OperationRequest.abandonLost;
 import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.deletePrefix;
+import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.flushTable;
 import static io.refloat.client.OperationRequest.holdTable;
 import static io.refloat.client.OperationRequest.restoreSnapshot;
@@ -72,7 +73,6 @@ class HeldUpOperationsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "SN13", failsWith = "in vain until the truncation ends")
   void aPurgingTruncationNeedsNoRoom() {
     run(
         it -> {
@@ -88,6 +88,13 @@ class HeldUpOperationsTest extends SnapshotTestCase {
           it.cluster()
               .await("the truncation ends", () -> Admin.hasEnded(it.admin().operation(truncation)));
           assertThat(it.rows("t")).isEmpty();
+          assertThat(it.admin().shards("t")).hasSize(2);
+          it.cluster()
+              .await("the log is freed", () -> it.cluster().storage.usedBytes() < value.length);
+          it.cluster().storage.setCapacity(1L << 40);
+          it.cluster().restartAll(it.cluster().storage);
+          it.put("t", "new");
+          assertThat(it.rows("t")).containsExactly("new");
         });
   }
 
@@ -156,6 +163,35 @@ class HeldUpOperationsTest extends SnapshotTestCase {
                   admin.shards("healthy").stream()
                       .map(ShardInfo::server)
                       .anyMatch(server -> server != null && server.getName().equals(owner)));
+        });
+  }
+
+  @Test
+  @KnownBug(id = "RV4", failsWith = "[the longest wait]")
+  void aTruncationOfManyBusyShardsPausesThemOnlyBriefly() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 300);
+          Admin admin = cluster.client.admin();
+          List<RowChange> toEachShard =
+              evenHexSplits(300).stream().map(key -> RowChange.of(key).put("f", "q", "v")).toList();
+          cluster.serverFaults =
+              Faults.on(
+                  Faults.Call.COMMIT_FILE,
+                  "",
+                  new Faults.Fate.Succeed(Duration.ofSeconds(2), Duration.ZERO));
+          table.writeAll(toEachShard);
+          long truncation = admin.submit(truncateTable("t"));
+
+          while (!Admin.hasEnded(admin.operation(truncation))) {
+            Duration began = cluster.simulation.elapsed();
+            table.writeAll(toEachShard);
+            assertThat(cluster.simulation.elapsed().minus(began))
+                .as("the longest wait")
+                .isLessThan(Duration.ofSeconds(10));
+            cluster.sleep(Duration.ofSeconds(1));
+          }
+          assertThat(admin.operation(truncation).getCommitted()).isTrue();
         });
   }
 
