@@ -14,4 +14,4 @@ The servers and the only coordinator were paused for 4 s. The coordinator ran fo
 
 **Cost.** A cold start needs 3 s without a gap. Before, shorter stretches added up.
 
-**Limits.** The marks are not read again just before a cold start. By the tester's reading, they can therefore still be old if a coordinator with no time keeps running while its servers wake behind a partition. That has not been shown. Reading them again then is left to try.
+**Limits.** The marks are not read again just before a cold start. By the tester's reading, they can therefore still be old if a coordinator with no time keeps running while its servers wake behind a partition. That has not been shown. That was N17. By reading, it has since ended: `Timekeeping.poll` reads the marks in every round while the time is undecided, and [horizons](../decisions/horizons.md) keep a cell that a read has found expired from coming back.

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.knownbug.KnownBug;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -238,6 +239,19 @@ class StoreOnOldDisksTest {
   }
 
   @Test
+  @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void soDoTheRowsOfAShardWhoseSplitWasUndone() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          var split = OperationRequest.splitShard("t", ByteString.copyFromUtf8("m"));
+          loseTheRecordsOf(split, simulation, store, client);
+
+          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
+        });
+  }
+
+  @Test
   void aClientThatHasUsedNoRowsReportsALostOperation() {
     withATable(
         1,
@@ -259,13 +273,16 @@ class StoreOnOldDisksTest {
         });
   }
 
-  @Test
-  void aCoordinatorReportsThatItsOwnLogIsLostAndSavesItsStateAnew() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCoordinatorReportsThatItsOwnLogIsLostAndSavesItsStateAnew(boolean ofAnEarlierTerm) {
     withATable(
         1,
         (simulation, store, client) -> {
           SegmentId segment = segmentInUse(store, "procedures/");
-          restartCoordinators(store);
+          if (ofAnEarlierTerm) {
+            restartCoordinators(store);
+          }
           client.admin().run(OperationRequest.flushTable("t"));
           for (FileNodeHost node : holdersOf(store, segment)) {
             node.kill();
