@@ -13,6 +13,8 @@ If so, the core copies its ledger just after an append. The ledger runs ahead of
 
 To store it on the core's thread would need no copy, but would hold up recoveries just when file nodes are dead. To take every snapshot from memory would give up the proof that the log can be replayed.
 
+At first it raised the alarm before that append, so a deposed coordinator took what its successor had dropped for a loss (`SnapshotsTest.aDeposedProcessDoesNotTakeWhatItsSuccessorDroppedForALoss`).
+
 **Test.** `StoreOnOldDisksTest.aCoordinatorReportsThatItsOwnLogIsLostAndSavesItsStateAnew` was seen to fail.
 
 **Cost.** Three listings every 10 s. After such a loss, the core stops once to copy its state. If no coordinator runs on until then, no copy of the state is left.

@@ -84,10 +84,12 @@ final class LogRescue<S, C, E> implements AutoCloseable {
   private void saveIfAnyIsLost() throws InterruptedException, ExecutionException {
     List<StoragePath> lost = archive.layout().lost(archive.storage());
     if (!lost.isEmpty() || !snapshotter.hasItsSources()) {
-      log.error("The procedure log is damaged, so the state is saved from memory. Lost: {}", lost);
       var request = new CompletableFuture<Runnable>();
       wanted.set(request);
-      request.get().run();
+      // Only the copy's append shows that no successor has taken over, and dropped those names.
+      Runnable save = request.get();
+      log.error("The procedure log is damaged, so the state is saved from memory. Lost: {}", lost);
+      save.run();
       snapshotter.startAfresh();
     }
   }

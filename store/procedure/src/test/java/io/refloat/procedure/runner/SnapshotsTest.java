@@ -5,6 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.lab.Script;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.slf4j.LoggerFactory;
 
 class SnapshotsTest {
   private static final long OFTEN = 100;
@@ -239,6 +244,36 @@ class SnapshotsTest {
 
           assertThat(standby.notes()).hasSize(1001);
         });
+  }
+
+  @Test
+  void aDeposedProcessDoesNotTakeWhatItsSuccessorDroppedForALoss() {
+    var heard = new ListAppender<ILoggingEvent>();
+    var logger = (Logger) LoggerFactory.getLogger(LogRescue.class);
+    heard.start();
+    logger.addAppender(heard);
+    try {
+      Simulation.run(
+          1,
+          simulation -> {
+            var fleet = new Fleet(simulation, OFTEN);
+            Member zombie = fleet.startActive("deposed");
+            write(zombie, 500);
+            simulation.driver().sleep(ofSeconds(1));
+            var slowly = new Fate.Succeed(ofSeconds(1), ofSeconds(1));
+            zombie.storage().inject(Faults.on(Call.APPEND, "", slowly));
+            zombie.node().pause();
+            write(fleet.start("b"), 500);
+            simulation.driver().sleep(ofSeconds(20));
+            zombie.node().resume();
+            simulation.driver().sleep(ofSeconds(20));
+          });
+    } finally {
+      logger.detachAppender(heard);
+    }
+    assertThat(heard.list)
+        .noneMatch(
+            it -> it.getLevel().equals(Level.ERROR) && it.getThreadName().startsWith("deposed"));
   }
 
   @Test
