@@ -366,7 +366,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K34 (moves in the coordinators' log) | [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed |
 | SR4, N30 | [With no coordinator and no catalog, tables with a limit on age were refused](no-record-of-the-time-stopped-tables.md) | fixed |
 | C4's fix | [A put from a slow clock waited 70 s for its refusal](slow-clock-waited-for-its-refusal.md) | fixed |
-| CO1 | [A fast clock enlarged its own allowance for drift](fast-clock-enlarged-its-own-allowance.md) | fixed |
+| CO4 | [A fast clock enlarged its own allowance for drift](fast-clock-enlarged-its-own-allowance.md) | fixed |
 | DA3, DA6 | [A page of a scan held memory that it did not need](a-page-held-what-it-did-not-need.md) | fixed |
 | DA4, DA9 | [Long reads within one row began again with each try](long-reads-began-again.md) | fixed |
 | CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |

@@ -22,3 +22,7 @@ At first the coordinator that accepted an operation went by the time of day too.
 ## Tests
 
 `DeletionByTimeTest.aDeadlinePassesWhileNoCoordinatorIsActive`, also with the whole cluster off, and `soDoesTheUsualDeadlineOfADrop`. All were seen to fail without the fix.
+
+## Cost
+
+After a takeover, a commit that has a deadline may wait up to 15 s for the time.

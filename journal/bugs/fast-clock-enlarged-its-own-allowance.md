@@ -1,6 +1,6 @@
 # A fast clock enlarged its own allowance for drift
 
-Id: CO1. Status: fixed.
+Id: CO4. Status: fixed.
 
 Found by: `LoneMachineTest.cellsAgeAtTheRateOfAnIdleClient`, which failed once other changes had shifted its timing.
 

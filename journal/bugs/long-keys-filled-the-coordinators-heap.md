@@ -22,3 +22,7 @@ Sharing keys only within one reading would have left two copies. The references 
 ## Tests
 
 `BookkeepingTest.snapshotsShareTheirLongKeysAfterARestartToo`, `longKeysCountTowardsTheLimitOnSnapshots` and `loadsAreRefusedFilesBeforeTheirKeysFillTheHeap` were seen to fail without the fix.
+
+## Cost
+
+Loads may take at most an eighth of a coordinator's heap, and are refused beyond that.

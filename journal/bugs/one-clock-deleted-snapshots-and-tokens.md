@@ -21,3 +21,7 @@ While no running time can be decided, as with every server away, a fast clock is
 ## Tests
 
 `DeletionByTimeTest.aSnapshotExpiresByTheClustersTime`, `aLeapDeletesNoUndo`, `norDoesItForgetAToken` and `aFastClockPassesNoDeadlineEarly` were seen to fail without the fix.
+
+## Cost
+
+Snapshots and tokens are kept for longer while the cluster's time is behind, as after a full stop.

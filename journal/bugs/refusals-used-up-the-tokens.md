@@ -21,3 +21,7 @@ Forgetting old refusals, or refusing without a record, would let a copy run afte
 ## Tests
 
 `BookkeepingTest.refusalsLeaveRoomForTheTokensOfOtherRequests` was seen to fail without the fix.
+
+## Cost
+
+Past half of the room for tokens, a request that would be refused fails as `OVERLOADED`.

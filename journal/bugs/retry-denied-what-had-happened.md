@@ -23,3 +23,7 @@ At version 5 the command line refuses a confirmed drop or alteration without `--
 ## Tests
 
 `LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsAnOlderCoordinatorsRefusalOfAField` were seen to fail without the fix. `StoredClusterTest` tries the drop, and was run only with it.
+
+## Cost
+
+Some failures that said that nothing had happened now say that the effect is unknown.

@@ -21,3 +21,7 @@ Storing the expected expiry in the deletion would have needed a new format, and 
 ## Tests
 
 `LoadOutcomeTest.aLoadIsEitherCancelledOrAttached` moves the cancel through the steps. It and `BookkeepingTest.aSnapshotIsEitherKeptForLongerOrExpires` were seen to fail without the fix.
+
+## Cost
+
+Not measured.

@@ -24,3 +24,7 @@ Storage does not say how much room is lacking, so on disks that stay full, undo 
 ## Tests
 
 Both cases of `UndoAndRoomTest` were seen to fail without the fix. `FullDisksTest.aShortageSaysWhetherItWouldEndWithTheReturnOfANode` checks the new verdict, and cannot be compiled without it.
+
+## Cost
+
+An undo gives way only once the shortage has lasted, so writes can be refused for that much longer.
