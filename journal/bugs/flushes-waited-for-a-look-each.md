@@ -16,6 +16,20 @@ Only `MaintenanceScheduler`'s look at all shards started flushes, at most four o
 
 A look lists all flushes that are due (`FlushQueue`), and one that ends starts the next. The next look replaces the list. A shard that has been flushed since it was looked at is passed over.
 
-## The test
+That was not enough. The runs below are of the program that found the bug, on a busy machine, and their tails differ by chance.
+
+| with | tails, MB | cores | last shard back |
+|---|---|---|---|
+| the queue | 18, 18 | 3 | 90 s |
+| the queue | 14, 41 | 4 | 64 s |
+| also a rest after a dear look, and flushes that leave replays an eighth of the memory | 41, 41 | 4 | half still offline after 107 s |
+| also the three changes below | 13, 14; 21, 23; and 14, 13 | 4 | 19, 41 and 17 s |
+
+We had guessed that looks and flushes still set the pace, but the heap was full. Of its 256 MB, the stacks of 10,600 waiting threads took 58, some twenty decoded copies of each manifest about 25, and what `allOf` and `anyOf` had left on slow commands 12.
+Now at most 800 orphans have a thread, the commands of one recovery share a manifest, and a wait for commands leaves next to nothing behind. No run with all of that happened to have tails of 41 MB. The two changes of the third row were not measured alone, and have no test.
+
+## The tests
+
+`RecoveryTest.thousandsOfOrphansWaitForTheirLogWithoutAThreadEach` counted 2,382 threads without the fix. The shared manifest and the waits have no test of their own.
 
 `UpkeepTest.flushesThatAreDueDoNotWaitForALookEach` charges looks virtual time. Its first form charged each shard a millisecond, and passed without the fix, since flushes then ended in the middle of a look. It now charges in one lump.

@@ -17,6 +17,9 @@ Each pass over a tail served as many shards as fit in memory, which on a full he
 If more than three passes would be needed, the second one writes the missing edits to shared storage, one file for each piece of log and in order of shard (`SpilledEdits`). Later passes, and heavy shards, read only their own bytes from there.
 The files are a cache: if one cannot be written or read, the log is read as before. No record names them. The heir deletes them, or the sweep does once the heir is dead.
 
+The first form still read 1,801 MB, and took 60 s on three cores. We blamed the splitter, which has room for one piece, and limited how many are spilled at once: 1,977 MB. The real cause was that a pass makes later shards give up what they hold, and that was in no file.
+Now they give it up before the spill. The program that found the bug then read 762 MB, and took 17 s on four cores.
+
 To replay all shards in step with one read of the log would need no such files. But each shard would get a sliver of memory, and spill dozens of tiny sorted files.
 
 The cost: such a tail takes its room in storage twice for a while. With less than four times that free, the heir does not spill, and is as slow as before.

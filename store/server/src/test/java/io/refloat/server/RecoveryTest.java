@@ -142,6 +142,33 @@ class RecoveryTest {
         });
   }
 
+  @Test
+  void thousandsOfOrphansWaitForTheirLogWithoutAThreadEach() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a");
+          TestServer heir = bed.server("heir");
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(2_000).toList();
+          writeRows(bed, server, shards.subList(1_900, 2_000), 0, 1);
+          server.node().kill();
+          bed.orphan(server.incarnation());
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
+          heir.storage().inject(reads);
+          var request = heir.request();
+          shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
+
+          heir.command(request);
+          assertThat(heir.node().threadsStarted()).isLessThan(1_000);
+          heir.put(bed.newShardOn(heir), "r", "v");
+
+          reads.open();
+          assertThat(heir.command(request)).containsOnly(State.DONE);
+          assertThat(heir.rowsOf(shards.getLast())).isEqualTo(rows(1));
+        });
+  }
+
   /** As a writer leaves that keeps moving away from slow disks, with nothing split ahead. */
   @Test
   void aTailOfThousandsOfTinyStretchesIsRecovered() {

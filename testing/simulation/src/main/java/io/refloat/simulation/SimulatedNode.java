@@ -23,6 +23,7 @@ public final class SimulatedNode implements Environment {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final Thread.Builder.OfVirtual threads = threadsRunBy(this::schedule);
+  private long threadsStarted;
   private final List<Runnable> heldByPause = new ArrayList<>();
   private final RecordedMetrics metrics = new RecordedMetrics();
   private final long monotonicOrigin;
@@ -197,7 +198,12 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public Thread start(String name, Runnable work) {
+    threadsStarted++;
     return threads.name(host + " " + name).start(work);
+  }
+
+  public long threadsStarted() {
+    return threadsStarted;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.refloat.server.hosting;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.DraftedOpens;
 import io.refloat.protocol.control.CommandReply;
@@ -60,9 +61,8 @@ public final class CommandHandler {
     long steps = host.clock().steps().count();
     boolean awaitsTime = steps < request.getSteps();
     List<CompletableFuture<CommandOutcome>> results = begin(request, awaitsTime);
-    CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
-    if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
-      endsWithin(CompletableFuture.anyOf(ends), idleWait);
+    if (!allEndWithin(results, wait) && idleWait.isPositive()) {
+      awaitAny(results, idleWait);
     }
     var reply =
         CommandReply.newBuilder()
@@ -92,6 +92,28 @@ public final class CommandHandler {
       shards.expect(new HostedShardId(open.getShardId()), opener.longestHold());
     }
     opener.preparer().prepare(DraftedOpens.withoutDraft(request));
+  }
+
+  /** Not by {@code allOf}, which would leave something on every slow command at each repeat. */
+  private boolean allEndWithin(List<CompletableFuture<CommandOutcome>> ends, Duration wait)
+      throws InterruptedException, ExecutionException {
+    Deadline deadline = Deadline.after(environment, wait);
+    for (CompletableFuture<CommandOutcome> end : ends) {
+      if (!end.isDone() && (deadline.hasPassed() || !endsWithin(end, deadline.remaining()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** An {@code anyOf} lets go of its futures only when one of them ends. */
+  private void awaitAny(List<CompletableFuture<CommandOutcome>> ends, Duration wait)
+      throws InterruptedException, ExecutionException {
+    var over = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] any = ends.toArray(new CompletableFuture<?>[ends.size() + 1]);
+    any[ends.size()] = over;
+    endsWithin(CompletableFuture.anyOf(any), wait);
+    over.complete(true);
   }
 
   private boolean endsWithin(CompletableFuture<?> work, Duration wait)

@@ -13,8 +13,10 @@ import io.refloat.shard.ShardContext;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.shard.run.WalBackedFiles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,9 @@ public final class ShardOpener {
 
   private static final long LONG_REPLAY_BYTES = 2 << 20;
 
+  /** A thread that waits takes some 5 KB of heap, and an heir may be given 10,000 shards. */
+  private static final int THREADS = 400;
+
   private final ShardContext context;
   private final MemtableAccounting memory;
   private final RecoveryContext heir;
@@ -45,6 +50,8 @@ public final class ShardOpener {
   private final ServerCounters counters;
   private final ShardPreparer preparer;
   private final Duration longestHold;
+  private final Semaphore earlyThreads = new Semaphore(THREADS);
+  private final Semaphore laterThreads = new Semaphore(THREADS, true);
   private final Semaphore briefOpens;
   private final Semaphore shortOpens = new Semaphore(16, true);
   private final Semaphore longOpens = new Semaphore(4, true);
@@ -86,7 +93,17 @@ public final class ShardOpener {
             .filter(HostedShard::isInheriting)
             .flatMap(shard -> shard.assignment().files().stream())
             .toList());
-    shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
+    var rest = new ArrayList<HostedShard>();
+    for (HostedShard shard : shards) {
+      if (earlyThreads.tryAcquire()) {
+        startThread(shard, gathered, earlyThreads);
+      } else {
+        rest.add(shard);
+      }
+    }
+    if (!rest.isEmpty()) {
+      lifetime.start("queue-to-open", () -> startAsGathered(rest, gathered));
+    }
     environment.after(longestHold, () -> shards.forEach(it -> it.heldUntil().complete(false)));
   }
 
@@ -102,6 +119,30 @@ public final class ShardOpener {
   /** The bytes of log that the server has read, gathered or replayed. */
   long progress() {
     return counters.logBytesSplit().sum() + counters.recoveryBytes().sum();
+  }
+
+  /** These never keep a thread while they wait for a log, so a slow log holds up no other's. */
+  private void startAsGathered(List<HostedShard> shards, ReplaySources gathered)
+      throws InterruptedException {
+    var ready = new LinkedBlockingQueue<HostedShard>();
+    shards.forEach(it -> gathered.whenGathered(it.assignment().bequests(), () -> ready.add(it)));
+    for (int i = 0; i < shards.size(); i++) {
+      HostedShard next = ready.take();
+      laterThreads.acquire();
+      startThread(next, gathered, laterThreads);
+    }
+  }
+
+  private void startThread(HostedShard shard, ReplaySources gathered, Semaphore threads) {
+    lifetime.start(
+        "queue-to-open",
+        () -> {
+          try {
+            loadInTurn(shard, gathered);
+          } finally {
+            threads.release();
+          }
+        });
   }
 
   private void loadInTurn(HostedShard shard, ReplaySources gathered) throws InterruptedException {

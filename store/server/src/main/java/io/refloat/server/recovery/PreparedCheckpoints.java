@@ -34,6 +34,7 @@ public final class PreparedCheckpoints {
   private final Environment environment;
   private final Duration keptFor;
   private final Map<Key, Prepared> all = new HashMap<>(); // guarded by this
+  private final Map<Key, CheckpointReader> shared = new HashMap<>(); // guarded by this
 
   public PreparedCheckpoints(
       SharedStorage storage,
@@ -63,6 +64,22 @@ public final class PreparedCheckpoints {
             }
           }
         });
+  }
+
+  /** The commands of one recovery share a reader, since a manifest of many shards is large. */
+  synchronized CheckpointReader readerOf(long owner, ManifestLocation place) {
+    var key = new Key(owner, place.file());
+    CheckpointReader reader = shared.get(key);
+    if (reader == null) {
+      reader = take(owner, place).orElseGet(() -> new CheckpointReader(storage, owner, place));
+      shared.put(key, reader);
+      environment.after(keptFor, () -> stopSharing(key));
+    }
+    return reader;
+  }
+
+  private synchronized void stopSharing(Key key) {
+    shared.remove(key);
   }
 
   /** From now on the caller accounts for the memory of the runs that it uses. */

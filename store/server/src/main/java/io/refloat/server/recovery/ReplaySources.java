@@ -2,6 +2,7 @@ package io.refloat.server.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.Callbacks;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.ReplaySource;
@@ -9,6 +10,7 @@ import io.refloat.shard.model.RunOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -73,6 +75,16 @@ public final class ReplaySources {
       edits += tail.edits();
     }
     return new Share(inheritances, bytes, edits, hotLists);
+  }
+
+  /** Runs {@code action}, which must not block, once {@link #await} need wait for no tail. */
+  public void whenGathered(List<UnflushedEdits> bequests, Runnable action) {
+    Callbacks.whenDone(
+        CompletableFuture.allOf(
+            bequests.stream()
+                .map(it -> gatheringOf(it).readiness(it.epoch()))
+                .toArray(CompletableFuture<?>[]::new)),
+        (_, _) -> action.run());
   }
 
   /** Must be called for each shard, when its replay has ended or will never begin. */

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -104,11 +105,9 @@ final class WalTailFetcher {
 
   private static CheckpointReader readerOf(
       ManifestLocation at, FencedWal log, RecoveryContext heir) {
-    return heir.prepared()
-        .take(log.incarnation(), at)
-        .filter(_ -> log.survivingRuns().isEmpty())
-        .orElseGet(
-            () -> new CheckpointReader(heir.storage(), log.incarnation(), at, log.survivingRuns()));
+    return log.survivingRuns().isEmpty()
+        ? heir.prepared().readerOf(log.incarnation(), at)
+        : new CheckpointReader(heir.storage(), log.incarnation(), at, log.survivingRuns());
   }
 
   void start() {
@@ -138,6 +137,10 @@ final class WalTailFetcher {
 
   Map<StoragePath, List<FileRemains>> lostRuns() {
     return manifest.map(it -> it.remainsOf(log.lostRuns())).orElse(Map.of());
+  }
+
+  CompletableFuture<?> readiness(Epoch epoch) {
+    return tailOf(epoch.value()).ready;
   }
 
   /** Waits until the epoch's replay can begin, and throws if a stretch could not be read. */
