@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs the chosen {@link Extra}s of one drill. */
 final class Extras implements AutoCloseable {
@@ -63,7 +64,7 @@ final class Extras implements AutoCloseable {
   }
 
   /** Starts those that run amid the storms. */
-  void start() throws IOException {
+  void start() throws IOException, InterruptedException {
     Optional<String> obstacle = hardware.obstacleTo(Harm.CLOCK_JUMP);
     if (obstacle.isPresent() && !chosen.isEmpty()) {
       throw new IllegalArgumentException("no extras can be staged: " + obstacle.get());
@@ -83,6 +84,16 @@ final class Extras implements AutoCloseable {
         case SCANS -> InterruptedScans.start(lasting(extra));
       }
     }
+    for (SideLoad load : trials()) {
+      load.awaitFirstCheck();
+    }
+  }
+
+  private List<SideLoad> trials() {
+    return Stream.of(Extra.SNAPSHOTS, Extra.FILES)
+        .filter(chosen::contains)
+        .map(this::lasting)
+        .toList();
   }
 
   /** Whether one is to follow this storm. After the last, each that has had no turn gets one. */
@@ -99,7 +110,10 @@ final class Extras implements AutoCloseable {
   }
 
   /** Ends those that run amid the storms. One that has checked nothing must not pass. */
-  void finish() {
+  void finish() throws InterruptedException {
+    for (SideLoad load : trials()) {
+      load.finishRounds();
+    }
     close();
     checked().forEach(this::demandSome);
   }

@@ -51,22 +51,17 @@ public final class FileTrial {
   private final CountedRows rows;
   private final SortedMap<String, String> expected = new TreeMap<>();
   private final Set<String> inDoubt = new HashSet<>();
+  private int refusedForLimits;
   private volatile int committing;
   private volatile boolean stopping;
 
-  /** Its tables and its backup have names that begin with {@code table}. */
-  public FileTrial(
-      Environment environment,
-      RefloatClient client,
-      String table,
-      RandomGenerator random,
-      BiConsumer<Promise, String> broke) {
-    this.environment = environment;
-    this.client = client;
-    this.table = table;
-    this.random = random;
+  public FileTrial(TrialSetting setting, BiConsumer<Promise, String> broke) {
+    environment = setting.environment();
+    client = setting.client();
+    table = setting.table();
+    random = setting.random();
     this.broke = (promise, how) -> broke.accept(promise, table + ": " + how);
-    operator = new PatientOperator(environment, client, table, random);
+    operator = new PatientOperator(setting);
     rows = new CountedRows(environment, client.table(table));
   }
 
@@ -77,8 +72,7 @@ public final class FileTrial {
         AT_ONCE,
         PAUSE,
         random -> {
-          new FileTrial(Environment.system(), client, load.newTableName(), random, load::broke)
-              .run(backups);
+          new FileTrial(load.newTrial(client, random), load::broke).run(backups);
           load.noteChecked();
         });
   }
@@ -155,8 +149,14 @@ public final class FileTrial {
       operator.retrying(load::commit);
       return true;
     } catch (RefloatException e) {
+      // The manual lets a raised limit cost the load that is under way.
+      if (String.valueOf(e.getMessage()).contains("had a limit raised")
+          && refusedForLimits++ < operator.changesOfLimits()) {
+        return false;
+      }
       if (e.code() == RefloatException.Code.ROLLED_BACK
           || String.valueOf(e.getMessage()).contains("has ended")) {
+        operator.requireAFault("a load was rolled back: " + e.getMessage());
         return false;
       }
       throw e;

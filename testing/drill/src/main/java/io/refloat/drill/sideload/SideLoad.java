@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The clients and threads of one kind of request. Set up and closed from one thread. */
@@ -26,6 +27,8 @@ public final class SideLoad implements AutoCloseable {
   static final String FAMILY = "f";
 
   private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration LONGEST_CALM_ROUND = Duration.ofMinutes(3);
 
   private final String name;
   private final List<Address> coordinators;
@@ -35,6 +38,8 @@ public final class SideLoad implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicLong tables = new AtomicLong();
   private final AtomicLong checked = new AtomicLong();
+  private volatile boolean faultsHaveBegun;
+  private volatile boolean finishing;
   private volatile boolean closing;
 
   /** Some requests, and the check of their answers. A failure that faults can explain ends it. */
@@ -77,6 +82,34 @@ public final class SideLoad implements AutoCloseable {
     return name + "-" + tables.incrementAndGet();
   }
 
+  TrialSetting newTrial(RefloatClient client, RandomGenerator own) {
+    return new TrialSetting(
+        Environment.system(), client, newTableName(), own, () -> faultsHaveBegun);
+  }
+
+  /** Waits until something has been checked with no fault. From then on, faults are expected. */
+  public void awaitFirstCheck() throws InterruptedException {
+    await("no round ended before the faults", () -> checked() > 0);
+    faultsHaveBegun = true;
+  }
+
+  /** Lets the rounds that are under way end, so that those which met faults are judged. */
+  public void finishRounds() throws InterruptedException {
+    finishing = true;
+    await(
+        "a round did not end after the faults", () -> threads.stream().noneMatch(Thread::isAlive));
+  }
+
+  private void await(String otherwise, BooleanSupplier wanted) throws InterruptedException {
+    Environment environment = Environment.system();
+    for (long start = environment.nanos(); !wanted.getAsBoolean() && violations.isEmpty(); ) {
+      if (environment.since(start).compareTo(LONGEST_CALM_ROUND) > 0) {
+        broke(Promise.WHOLE_OPERATIONS, otherwise);
+      }
+      environment.sleep(LOOK_EVERY);
+    }
+  }
+
   Table createTable(RefloatClient client, int shards) {
     String table = newTableName();
     client.admin().run(creation(table, shards));
@@ -98,7 +131,7 @@ public final class SideLoad implements AutoCloseable {
 
   private void repeat(Duration pause, Round round, RandomGenerator own) {
     try {
-      while (!closing && violations.isEmpty()) {
+      while (!closing && !finishing && violations.isEmpty()) {
         Thread.sleep(attempt(round, own) ? pause : pause.plus(AFTER_A_FAILURE));
       }
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -36,19 +36,13 @@ public final class SnapshotTrial {
   private final CountedRows rows;
   private final PatientOperator operator;
 
-  /** Its tables and snapshots have names that begin with {@code table}. */
-  public SnapshotTrial(
-      Environment environment,
-      RefloatClient client,
-      String table,
-      RandomGenerator random,
-      Consumer<String> broke) {
-    this.environment = environment;
-    this.client = client;
-    this.table = table;
-    this.random = random;
+  public SnapshotTrial(TrialSetting setting, Consumer<String> broke) {
+    environment = setting.environment();
+    client = setting.client();
+    table = setting.table();
+    random = setting.random();
     this.broke = broke;
-    operator = new PatientOperator(environment, client, table, random);
+    operator = new PatientOperator(setting);
     rows = new CountedRows(environment, client.table(table));
   }
 
@@ -60,7 +54,7 @@ public final class SnapshotTrial {
         AT_ONCE,
         PAUSE,
         random -> {
-          new SnapshotTrial(Environment.system(), client, load.newTableName(), random, broke).run();
+          new SnapshotTrial(load.newTrial(client, random), broke).run();
           load.noteChecked();
         });
   }
@@ -143,8 +137,9 @@ public final class SnapshotTrial {
     long[] before = rows.acknowledged();
     boolean hasty = random.nextInt(4) == 0;
     Operation ended =
-        operator.attempt(
-            hasty ? request.withDeadline(Duration.ofMillis(random.nextInt(1, 100))) : request);
+        hasty
+            ? operator.attemptWithin(Duration.ofMillis(random.nextInt(1, 100)), request)
+            : operator.attempt(request);
     environment.sleep(PAUSE);
     rows.stop();
     String what = ended.getDescription();

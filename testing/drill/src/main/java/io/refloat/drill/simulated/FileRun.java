@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** A {@link TrialRun} of {@link FileTrial}s, with their backups in a real folder. */
 public final class FileRun {
@@ -22,16 +23,17 @@ public final class FileRun {
 
   /** Returns the number of trials, or throws an {@link AssertionError} that names the seed. */
   public static int of(long seed) {
+    return withTrial(trial -> TrialRun.of(seed, trial, FileRun::requireASlowLoadToOutliveTheSweep));
+  }
+
+  /** The trial's backups are kept until {@code run} returns. */
+  static <T> T withTrial(Function<TrialOperators.Trial, T> run) {
     // Its name has a fixed length, since the size of a message decides when it arrives.
     Path backups = Path.of(System.getProperty("java.io.tmpdir"), "refloat-" + UUID.randomUUID());
     try {
       Files.createDirectory(backups);
       try {
-        return TrialRun.of(
-            seed,
-            (driver, client, table) ->
-                new FileTrial(driver, client, table, driver.random(), FileRun::fail).run(backups),
-            FileRun::requireASlowLoadToOutliveTheSweep);
+        return run.apply(setting -> new FileTrial(setting, FileRun::fail).run(backups));
       } finally {
         MoreFiles.deleteRecursively(backups, RecursiveDeleteOption.ALLOW_INSECURE);
       }

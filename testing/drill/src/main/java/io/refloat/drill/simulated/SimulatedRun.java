@@ -62,6 +62,9 @@ public final class SimulatedRun {
   /** The others are like a cluster on HDFS, which has only the slow verdicts. */
   private static final int SEEDS_PER_FILE_NODES = 2;
 
+  /** Snapshots, undo, range deletes, loads and backups, for which no old cluster is ready. */
+  private static final int SEEDS_PER_TRIALS = 3 * SEEDS_PER_OLD_CLUSTER;
+
   private static final int SEEDS_PER_FULL_STORAGE = 4;
   private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
@@ -134,7 +137,9 @@ public final class SimulatedRun {
             ? VersionRange.OF_THIS_BUILD.oldest()
             : ClusterVersion.NEWEST;
     Ended<Tally> ended =
-        simulate(seed, SimulatedStore.HEAP_BYTES, firstVersion, SimulatedRun::perform);
+        FileRun.withTrial(
+            files ->
+                simulate(seed, SimulatedStore.HEAP_BYTES, firstVersion, run -> run.perform(files)));
     return new Result(ended.value(), ended.digest());
   }
 
@@ -157,13 +162,16 @@ public final class SimulatedRun {
     }
   }
 
-  private Tally perform() throws InterruptedException {
+  private Tally perform(TrialOperators.Trial files) throws InterruptedException {
     Thread watching = awaitStart();
     LoadPlan plan = loadPlan();
     try (Load load = Load.create(driver, client, plan)) {
       var upgrade = new SimulatedUpgrade(store, client.admin());
       CompletableFuture<?> finalized = finalizeAmidTheFaults(upgrade);
-      Suffered suffered = sufferFaults(load, plan);
+      Suffered suffered =
+          seed % SEEDS_PER_TRIALS == 1
+              ? sufferFaultsBeside(List.of(SnapshotRun::runTrial, files), load, plan)
+              : sufferFaults(load, plan);
       awaitStatus("the upgrade is finalized", _ -> finalized.isDone());
       finalized.join();
       comeToRest();
@@ -215,6 +223,15 @@ public final class SimulatedRun {
 
   LoadPlan loadPlan() {
     return LoadPlan.of(seed, knobs.shards(), knobs.writesPerSecond()).withWritesPerRead(2);
+  }
+
+  private Suffered sufferFaultsBeside(List<TrialOperators.Trial> trials, Load load, LoadPlan plan)
+      throws InterruptedException {
+    var operators = new TrialOperators(this);
+    operators.start(trials);
+    Suffered suffered = sufferFaults(load, plan);
+    operators.finish();
+    return suffered;
   }
 
   /** Runs the load through the faults and their healing, and then stops it. */

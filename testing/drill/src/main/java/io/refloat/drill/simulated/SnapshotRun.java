@@ -5,6 +5,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.sideload.SnapshotTrial;
+import io.refloat.drill.sideload.TrialSetting;
 import io.refloat.protocol.admin.SnapshotSummary;
 import java.time.Duration;
 
@@ -14,11 +15,11 @@ public final class SnapshotRun {
 
   /** Returns the number of trials, or throws an {@link AssertionError} that names the seed. */
   public static int of(long seed) {
-    return TrialRun.of(
-        seed,
-        (driver, client, table) ->
-            new SnapshotTrial(driver, client, table, driver.random(), SnapshotRun::fail).run(),
-        SnapshotRun::requireSnapshotsToOutliveTheSweep);
+    return TrialRun.of(seed, SnapshotRun::runTrial, SnapshotRun::requireSnapshotsToOutliveTheSweep);
+  }
+
+  static void runTrial(TrialSetting setting) throws InterruptedException {
+    new SnapshotTrial(setting, SnapshotRun::fail).run();
   }
 
   /** A clone opens every file and log that it refers to. */

@@ -1,12 +1,11 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.client.ClientOptions;
-import io.refloat.client.RefloatClient;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.simulated.TrialOperators.Trial;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
-import java.util.stream.IntStream;
+import java.util.Collections;
 
 /**
  * The faults and the recorded load of a {@link SimulatedRun}, with trials of operations beside
@@ -22,13 +21,6 @@ final class TrialRun {
   private final SimulatedNode driver;
   private final Trial trial;
   private final SweepCheck sweep;
-  private int trials;
-  private int operatorsAtWork = OPERATORS;
-  private boolean stopping;
-
-  interface Trial {
-    void run(SimulatedNode driver, RefloatClient client, String table) throws InterruptedException;
-  }
 
   /** Checks that something outlives a sweep. Some of the seeds end with it. */
   interface SweepCheck {
@@ -52,11 +44,12 @@ final class TrialRun {
   private int perform() throws InterruptedException {
     Thread watching = run.awaitStart();
     LoadPlan plan = run.loadPlan();
+    int trials;
     try (Load load = Load.create(driver, run.store.connect(run.knobs.clientTimeout()), plan)) {
-      IntStream.range(0, OPERATORS).forEach(_ -> driver.start("operator", this::operate));
+      var operators = new TrialOperators(run);
+      operators.start(Collections.nCopies(OPERATORS, trial));
       run.sufferFaults(load, plan);
-      stopping = true;
-      run.awaitStatus("the trials have ended", _ -> operatorsAtWork == 0);
+      trials = operators.finish();
       run.comeToRest();
       run.restartEverything();
       SimulatedRun.requireNoViolation(load.verify());
@@ -67,17 +60,5 @@ final class TrialRun {
       run.dropEverythingAndAwaitTheSweep();
     }
     return trials;
-  }
-
-  private void operate() {
-    RefloatClient client = run.store.connect(ClientOptions.DEFAULT.timeout());
-    try {
-      while (!stopping) {
-        trial.run(driver, client, "trial" + ++trials);
-      }
-      operatorsAtWork--;
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 }
