@@ -33,5 +33,5 @@ In the four cases above the drained server has shards, and is emptied again by i
 
 ## Tests
 
-All are in `DrainTest`. `aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen` failed before the fix. It looks for 30 s, so it says nothing about the time after that.
+All are in `DrainTest`. `aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen` failed before the fix. It looks for 30 s. `norAfterAMinute` looks for longer, and is expected to fail.
 `noShardStaysOfflineForAMinuteBesideADrainedServerThatCanOpenIt` shows that side, and `aDrainedServerGetsNoOrphansWhileTheOnlyOtherIsLateForAMoment` the late server.

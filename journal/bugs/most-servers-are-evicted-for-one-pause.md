@@ -34,3 +34,4 @@ A frozen process could be told from a lost machine, since its kernel still accep
 ## The test
 
 `FailureDetectionTest.nobodyIsEvictedWhenMostServersPauseForNinetySeconds` is the first history, and is expected to fail. `mostOfTheServersGoingSilentAreRecoveredInTheEnd` is the second, and passes.
+The pause of twelve seconds, which a system could bear, is expected to fail too, with one coordinator and with two.

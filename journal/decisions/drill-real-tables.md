@@ -27,7 +27,7 @@ Our first design recorded a plain delete. That may be ordered before the put whe
 
 The check then failed on a cluster that had been stopped and started before the drill: 322 cells stayed too long. The check was wrong. That cluster's time had stepped by 15 s, and
 [expiry may be late by that much](cluster-time.md#what-it-cannot-do) until the limit has passed. So on a cluster given by `--cluster`, the drill first measures how overdue a cell can be and still show, rounds that up to a power of two,
-and excuses as much (`excused_lateness_s`). It cannot tell that from a fault that was there beforehand. A cluster that the drill makes is excused nothing.
+and excuses as much (`excused_lateness_s`). It cannot tell that from a fault that was there beforehand. A cluster that the drill makes is excused nothing, and one that is over twelve days late fails the drill.
 
 ## Rows of tiny cells
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
@@ -110,6 +111,16 @@ class DrainTest {
 
   @Test
   void aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen() {
+    aDrainedServerStaysEmptyWhileAnotherFailsToOpen(30);
+  }
+
+  @Test
+  @KnownBug(id = "C35", failsWith = "shards on the drained one")
+  void norAfterAMinute() {
+    aDrainedServerStaysEmptyWhileAnotherFailsToOpen(60);
+  }
+
+  private static void aDrainedServerStaysEmptyWhileAnotherFailsToOpen(int seconds) {
     SimulatedCluster.run(
         1,
         1,
@@ -119,7 +130,7 @@ class DrainTest {
           cluster.servers.get(1).standIn().failing = ShardCommand::hasOpen;
           cluster.servers.get(2).node.kill();
 
-          for (int second = 0; second < 30; second++) {
+          for (int second = 0; second < seconds; second++) {
             cluster.sleep(Duration.ofSeconds(1));
             assertThat(cluster.shardCounts().getFirst()).as("shards on the drained one").isZero();
           }

@@ -231,15 +231,34 @@ class FailureDetectionTest {
   @Test
   @KnownBug(id = "C70", failsWith = "fell silent")
   void nobodyIsEvictedWhenMostServersPauseForNinetySeconds() {
+    nobodyIsEvictedWhenMostServersPause(1, Duration.ofSeconds(90));
+  }
+
+  /** A system could bear this, and still recover from a real loss within a minute. */
+  @Test
+  @KnownBug(id = "C70", failsWith = "fell silent")
+  void nobodyIsEvictedWhenMostServersPauseForTwelveSeconds() {
+    nobodyIsEvictedWhenMostServersPause(1, Duration.ofSeconds(12));
+  }
+
+  @Test
+  @KnownBug(id = "C70", failsWith = "fell silent")
+  void norWhenAStandbyLooksOn() {
+    nobodyIsEvictedWhenMostServersPause(2, Duration.ofSeconds(12));
+  }
+
+  private static void nobodyIsEvictedWhenMostServersPause(int coordinators, Duration pause) {
     SimulatedCluster.run(
         1,
-        1,
+        coordinators,
         4,
         cluster -> {
           List<SimulatedServer> paused = cluster.servers.subList(0, 3);
           paused.forEach(server -> server.node.pause());
-          cluster.sleep(Duration.ofSeconds(90));
+          cluster.sleep(pause);
           paused.forEach(server -> server.node.resume());
+          cluster.sleep(A_WHILE);
+
           assertThat(cluster.recoveries()).isEmpty();
         });
   }

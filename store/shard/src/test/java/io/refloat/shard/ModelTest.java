@@ -73,7 +73,7 @@ class ModelTest {
 
   @Test
   void andWhenTheClusterIsUpgradedHalfway() throws InterruptedException {
-    for (long seed = 0; seed < 8; seed++) {
+    for (long seed = 0; seed < 20; seed++) {
       new Trial(new SplittableRandom(seed), true).runWithAnUpgrade();
     }
   }

@@ -47,6 +47,7 @@ final class Followers implements AutoCloseable {
   private final List<Follower> followers = new ArrayList<>();
   private final ActiveCoordinator witness;
   private final Map<Content, ByteString> distinctPages = new ConcurrentHashMap<>();
+  private final Set<ByteString> hints = ConcurrentHashMap.newKeySet();
   private final LongAdder stepsBack = new LongAdder();
   private final AtomicLong lastNewsMicros = new AtomicLong();
   private volatile boolean closed;
@@ -122,7 +123,8 @@ final class Followers implements AutoCloseable {
   /** Those whose pages add up to another map, and each time that one was sent an older map. */
   long countMisled(Map<String, MapUpdate> latest) {
     var digests = new HashMap<List<ByteString>, Long>();
-    ToLongFunction<List<ByteString>> digest = it -> digests.computeIfAbsent(it, MapDigest::of);
+    ToLongFunction<List<ByteString>> digest =
+        it -> digests.computeIfAbsent(it, pages -> MapDigest.of(pages, hints));
     return stepsBack.sum()
         + followers.stream()
             .filter(
@@ -141,7 +143,7 @@ final class Followers implements AutoCloseable {
           it ->
               hasOrphans.computeIfAbsent(
                   Map.entry(follower.table, it.versionAndHint()),
-                  _ -> MapDigest.hasOrphans(follower.pages().subList(0, it.pages()), lost));
+                  _ -> MapDigest.hasOrphans(follower.pages().subList(0, it.pages()), hints, lost));
       last =
           Math.max(
               last,
@@ -238,6 +240,9 @@ final class Followers implements AutoCloseable {
       }
       if (news.whole() || news.hintNumber() != 0) {
         hintNumber = news.hintNumber();
+      }
+      if (news.hintNumber() != 0) {
+        hints.addAll(news.pages());
       }
       if (pages.addAll(news.pages())) {
         heard.add(

@@ -6,6 +6,7 @@ import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,15 +22,16 @@ final class MapDigest {
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
   private final Map<Long, ShardLocation> byId = new HashMap<>();
+  private final Set<Long> knownFromAHint = new HashSet<>();
 
-  private MapDigest(List<ByteString> pages) {
-    pages.forEach(page -> apply(MapPages.unpack(page)));
+  private MapDigest(List<ByteString> pages, Set<ByteString> hints) {
+    pages.forEach(page -> apply(MapPages.unpack(page), hints.contains(page)));
   }
 
   /** Covers each shard's id, range, state, epoch and server, and that server's address. */
-  static long of(List<ByteString> pages) {
+  static long of(List<ByteString> pages, Set<ByteString> hints) {
     long digest = 0;
-    for (Placed placed : new MapDigest(pages).byStart.values()) {
+    for (Placed placed : new MapDigest(pages, hints).byStart.values()) {
       var checksum = new CRC32C();
       checksum.update(placed.shard().toByteArray());
       checksum.update(placed.server().toByteArray());
@@ -39,8 +41,8 @@ final class MapDigest {
   }
 
   /** Whether some shard has no server, or one of those. */
-  static boolean hasOrphans(List<ByteString> pages, Set<Long> lost) {
-    return new MapDigest(pages)
+  static boolean hasOrphans(List<ByteString> pages, Set<ByteString> hints, Set<Long> lost) {
+    return new MapDigest(pages, hints)
         .byStart.values().stream()
             .map(it -> it.shard().getIncarnation())
             .anyMatch(owner -> owner == 0 || lost.contains(owner));
@@ -52,13 +54,19 @@ final class MapDigest {
         || (told.getEpoch() == known.getEpoch() && told.getState() == ShardLocation.State.OPENING);
   }
 
-  private void apply(MapPage page) {
+  private void apply(MapPage page, boolean isHint) {
     Map<Long, ServerLocation> servers = new HashMap<>();
     page.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
     for (ShardLocation told : page.getShardsList()) {
       ShardLocation known = byId.get(told.getShardId());
-      if (known == null ? page.getById() : isOlder(told, known)) {
+      boolean mayBeOvertaken = isHint || knownFromAHint.contains(told.getShardId());
+      if (known == null ? page.getById() : mayBeOvertaken && isOlder(told, known)) {
         continue;
+      }
+      if (isHint) {
+        knownFromAHint.add(told.getShardId());
+      } else {
+        knownFromAHint.remove(told.getShardId());
       }
       ShardLocation shard =
           known != null && page.getById()

@@ -35,7 +35,8 @@ final class ExpiringRows {
   /** From a cell's expiry, the seconds in which it is read: two where the answer is not free. */
   private static final List<Long> LOOKS = List.of(-SLACK - SECOND, -SECOND, 0L, SECOND, SLACK);
 
-  private static final long LONGEST_TIME_OFF_S = Duration.ofDays(365).toSeconds();
+  /** Twelve days. A cluster that is later cannot be told from one in which nothing expires. */
+  private static final long LONGEST_TIME_OFF_S = 1 << 20;
 
   private static final int ONE_FOLLOWED_IN = 5;
   private static final int ONE_WRITE_IN = 100;
@@ -77,7 +78,7 @@ final class ExpiringRows {
    */
   void allowForTimeOff(Table table, String row) {
     RowChange overdue = RowChange.of(row);
-    for (long seconds = 1; seconds < LONGEST_TIME_OFF_S; seconds *= 2) {
+    for (long seconds = 1; seconds <= LONGEST_TIME_OFF_S; seconds *= 2) {
       long timestamp =
           environment.wallMicros() - TimeUnit.MICROSECONDS.convert(maxAge.plusSeconds(seconds));
       ByteString name = ByteString.copyFromUtf8(Long.toString(seconds));
@@ -87,6 +88,10 @@ final class ExpiringRows {
     int shown = table.get(row).map(found -> found.cells().size()).orElse(0);
     table.write(RowChange.of(row).deleteRow());
     timeOff = Duration.ofSeconds(shown == 0 ? 0 : 1L << shown);
+    if (timeOff.toSeconds() > LONGEST_TIME_OFF_S) {
+      throw new IllegalStateException(
+          "a cell shows twelve days after its expiry: either nothing expires, or the cluster has been off for too long to test a limit on age");
+    }
   }
 
   /** Puts a cell that is at the end of its life just after {@code row}, for a scan to pass over. */

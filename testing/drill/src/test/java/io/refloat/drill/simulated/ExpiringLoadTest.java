@@ -1,7 +1,9 @@
 package io.refloat.drill.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.drill.history.Promise;
@@ -75,6 +77,24 @@ class ExpiringLoadTest {
 
             assertThat(load.verify().violations()).isEmpty();
             assertThat(load.expiryCounts().excusedLatenessS()).isEqualTo(32);
+          }
+        });
+  }
+
+  @Test
+  void aClusterInWhichNothingExpiresIsNotExcused() {
+    PlainCluster.run(
+        cluster -> {
+          try (Load load = loadOn(cluster, WEEK)) {
+            Admin admin = cluster.client.admin();
+            List<Family> ageless =
+                admin.tables().getFirst().families().stream()
+                    .map(family -> family.withMaxAge(Duration.ZERO))
+                    .toList();
+            admin.run(OperationRequest.alterTable("load", List.of(), List.of("e")));
+            admin.run(OperationRequest.alterTable("load", ageless, List.of()));
+
+            assertThatThrownBy(load::allowForTimeOff).hasMessageContaining("nothing expires");
           }
         });
   }

@@ -10,7 +10,9 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.StoragePath;
@@ -19,18 +21,35 @@ import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Storage has failed beyond the fault model. That may stop a shard, but must not pass unseen. */
 class LostLogTest {
-  @Test
-  void theShardsOfAMissingLogStayOfflineAndTheirTableCanBeDropped() {
-    afterLosing(MemoryStorage::delete);
+  enum Drop {
+    PURGING,
+    PLAIN_AND_A_DAY_PASSES,
+    PLAIN
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "PLAIN", mode = EnumSource.Mode.EXCLUDE)
+  void theShardsOfAMissingLogStayOfflineAndTheirTableCanBeDropped(Drop drop) {
+    afterLosing(MemoryStorage::delete, drop);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "PLAIN", mode = EnumSource.Mode.EXCLUDE)
+  void soDoThoseOfALogWhoseEndIsMissing(Drop drop) {
+    afterLosing((storage, log) -> storage.loseEnd(log, 1), drop);
   }
 
   @Test
-  void soDoThoseOfALogWhoseEndIsMissing() {
-    afterLosing((storage, log) -> storage.loseEnd(log, 1));
+  @KnownBug(id = "CH1", failsWith = "the drop ends")
+  void aPlainDropOfSuchATableDoesNotWaitADay() {
+    afterLosing(MemoryStorage::delete, Drop.PLAIN);
   }
 
   @Test
@@ -40,7 +59,12 @@ class LostLogTest {
           1,
           simulation -> {
             errors.watch(simulation.driver());
-            var store = new SimulatedStore(simulation, Knobs.draw(simulation.random()));
+            Knobs withAStandby =
+                Stream.generate(() -> Knobs.draw(simulation.random()))
+                    .filter(knobs -> knobs.coordinators() > 1)
+                    .findFirst()
+                    .orElseThrow();
+            var store = new SimulatedStore(simulation, withAStandby);
             Admin admin = store.connect(PlainCluster.PATIENCE).admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             ServerLocation owner = requireNonNull(admin.shards("t").getFirst().server());
@@ -57,7 +81,7 @@ class LostLogTest {
     }
   }
 
-  private static void afterLosing(BiConsumer<MemoryStorage, StoragePath> loss) {
+  private static void afterLosing(BiConsumer<MemoryStorage, StoragePath> loss, Drop drop) {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -71,7 +95,15 @@ class LostLogTest {
 
           assertThatThrownBy(() -> table.get("row")).isInstanceOf(RefloatException.class);
           assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
-          cluster.client.admin().run(OperationRequest.dropTable("t"));
+          Admin admin = cluster.client.admin();
+          OperationRequest plain = OperationRequest.dropTable("t");
+          long id = admin.submit(drop == Drop.PURGING ? plain.purging() : plain);
+          if (drop == Drop.PLAIN_AND_A_DAY_PASSES) {
+            cluster.await("it commits", () -> admin.operation(id).getCommitted());
+            cluster.simulation.skip(Duration.ofHours(25));
+          }
+          cluster.await(
+              "the drop ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
           cluster.await("the recovery ends", () -> cluster.status().getRunningOperations() == 0);
         });
   }

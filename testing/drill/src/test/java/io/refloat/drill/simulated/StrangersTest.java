@@ -12,6 +12,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -150,6 +151,19 @@ class StrangersTest {
           Address stray = startOtherCluster(cluster);
           cluster.kill(COORDINATOR.host());
           RefloatClient client = newClient(cluster, id, stray, COORDINATOR);
+
+          assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "K39", failsWith = "Expecting code to raise a throwable")
+  void norIfTheClientWasGivenNoId() {
+    PlainCluster.run(
+        cluster -> {
+          Address stray = startOtherCluster(cluster);
+          cluster.kill(COORDINATOR.host());
+          RefloatClient client = newClient(cluster, stray, COORDINATOR);
 
           assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
         });

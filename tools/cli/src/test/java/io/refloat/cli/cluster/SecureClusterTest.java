@@ -13,6 +13,7 @@ import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.cluster.Stranger.Protocol;
+import io.refloat.client.BulkLoad;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
@@ -128,6 +129,28 @@ class SecureClusterTest {
     assertThat(as("read-write", "table drop t --yes").err()).contains("needs the role admin");
     assertThat(as("read-write", "op cancel 1").err()).contains("needs the role admin");
     assertThat(succeed("scan t --tsv").out()).contains("another\t").doesNotContain("\nother\t");
+  }
+
+  @Test
+  void whatIsLoadedInBulkComesBackFromASnapshotAndFromABackup() {
+    var credentials = TlsCredentials.read(of(AccessRole.ADMIN));
+    var coordinators = cluster().layout().coordinators();
+    String place = folder.resolve("backups").toString();
+    succeed("table create loaded --family f --shards 2");
+    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT, credentials);
+        BulkLoad load = client.beginBulkLoad("loaded")) {
+      load.put("1", "f", "q", "low").put("e", "f", "q", "high").commit();
+      client.table("loaded").write(RowChange.of("7").put("f", "q", "unflushed"));
+      client.admin().run(OperationRequest.createSnapshot("loaded", "monday"));
+      client.admin().run(OperationRequest.cloneTable("monday", "cloned"));
+    }
+    succeed("backup create loaded tuesday --to " + place);
+    succeed("backup restore tuesday --as restored --from " + place);
+
+    assertThat(succeed("scan loaded --tsv").out())
+        .contains("low", "unflushed", "high")
+        .isEqualTo(succeed("scan cloned --tsv").out())
+        .isEqualTo(succeed("scan restored --tsv").out());
   }
 
   @Test

@@ -105,15 +105,7 @@ class AbandonDamagedLogTest {
             Map<String, ByteString> rows = write(client.table("t"));
             ServerLocation owner = ownerOf(admin);
             String log = StorageLayout.serverLog(owner.getIncarnation());
-            var note = new StoragePath(StorageLayout.flushNote(owner.getIncarnation(), 1));
-            try (FileWriter file = store.storage().createFile(note)) {
-              var empty = RecordFilesRequest.newBuilder().setIncarnation(owner.getIncarnation());
-              file.write(ByteBuffer.wrap(empty.build().toByteArray()));
-              file.commit();
-            }
-            damage(note, 0, store.files());
-            store.host(owner.getName()).kill();
-            simulation.driver().sleep(WAIT);
+            killBesideADamagedNote(owner, store, simulation);
             assertThat(admin.status().getOfflineShards()).isOne();
             assertThat(admin.losses(true).getFirstList())
                 .map(LostFile::getPath)
@@ -124,6 +116,39 @@ class AbandonDamagedLogTest {
             assertThat(read(client.table("t"))).isEqualTo(rows);
           }
         });
+  }
+
+  @Test
+  void aDamagedFlushNoteBesideAWholeLogCostsNothing() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Map<String, ByteString> rows = write(client.table("t"));
+
+            killBesideADamagedNote(ownerOf(admin), store, simulation);
+
+            assertThat(admin.status().getOfflineShards()).isZero();
+            assertThat(read(client.table("t"))).isEqualTo(rows);
+          }
+        });
+  }
+
+  private void killBesideADamagedNote(
+      ServerLocation owner, StoreOnFileService store, Simulation simulation) throws Exception {
+    var note = new StoragePath(StorageLayout.flushNote(owner.getIncarnation(), 1));
+    try (FileWriter file = store.storage().createFile(note)) {
+      var empty = RecordFilesRequest.newBuilder().setIncarnation(owner.getIncarnation());
+      file.write(ByteBuffer.wrap(empty.build().toByteArray()));
+      file.commit();
+    }
+    damage(note, 0, store.files());
+    store.host(owner.getName()).kill();
+    simulation.driver().sleep(WAIT);
   }
 
   /** The end of a file has its index and its footer. */

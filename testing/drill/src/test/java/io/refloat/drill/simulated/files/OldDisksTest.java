@@ -4,6 +4,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
@@ -103,14 +104,15 @@ class OldDisksTest {
    * never been written, and in that history the fence must end.
    */
   @Test
-  void twoThatLackOnlyWhatIsNotYetOnRecordPassForAShorterLog() {
+  @KnownBug(id = "K34", failsWith = "expected: 6 but was: 5")
+  void twoThatLackOnlyWhatIsNotYetOnRecordDoNotPassForAShorterLog() {
     run(
         it -> {
           List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
           loseTheSixthEntryInAPowerCut(it, it.startLog(LOG, 5), old, Duration.ZERO);
           start(old);
 
-          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
         });
   }
 

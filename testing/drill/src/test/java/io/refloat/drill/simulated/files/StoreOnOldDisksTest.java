@@ -196,7 +196,11 @@ class StoreOnOldDisksTest {
 
   /** The log goes back to one moment of the move or another, and a new table wants an epoch. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+  @ValueSource(
+      ints = {
+        0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 22, 24, 26, 28,
+        30, 32, 34
+      })
   void soDoesOneWhoseMoveWasUndoneInPart(int millis) {
     withATable(
         1,

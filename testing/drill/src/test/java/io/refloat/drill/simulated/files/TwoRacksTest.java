@@ -2,12 +2,15 @@ package io.refloat.drill.simulated.files;
 
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,11 +39,7 @@ class TwoRacksTest {
           it.write(1, 1_000);
           StoragePath file = it.files.removeFirst();
           it.service.clients.getLast().kill();
-          for (FileNodeHost node : first) {
-            node.kill();
-            node.files().wipe();
-            node.start();
-          }
+          replaceDisks(first);
           second.forEach(node -> node.process().resume());
 
           assertThatThrownBy(() -> it.client.openFile(file).read(0, 1))
@@ -51,6 +50,36 @@ class TwoRacksTest {
               .extracting(LostData::path)
               .containsExactly(file, LOG);
         });
+  }
+
+  @Test
+  @KnownBug(id = "K38", failsWith = "a read of what was acknowledged")
+  void whatWasAcknowledgedOutlivesTheDisksOfOneRack() {
+    RepairScenario.run(
+        scratch,
+        2,
+        4,
+        it -> {
+          List<FileNodeHost> second = List.of(it.node("file-node-2"), it.node("file-node-4"));
+          second.forEach(node -> node.process().pause());
+          it.driver.sleep(SECOND.multipliedBy(3));
+          it.write(1, 1_000);
+          StoragePath file = it.files.removeFirst();
+          replaceDisks(List.of(it.node("file-node-1"), it.node("file-node-3")));
+          second.forEach(node -> node.process().resume());
+
+          assertThatCode(() -> it.client.openFile(file).read(0, 1))
+              .as("a read of what was acknowledged")
+              .doesNotThrowAnyException();
+        });
+  }
+
+  private static void replaceDisks(List<FileNodeHost> nodes) throws IOException {
+    for (FileNodeHost node : nodes) {
+      node.kill();
+      node.files().wipe();
+      node.start();
+    }
   }
 
   /** Each rack in turn is away. That is a crash, which the brief's promise is about. */
