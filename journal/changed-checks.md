@@ -6,10 +6,10 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 
 | check | what it was | what it is now | who was right |
 |---|---|---|---|
-| `UnsupportedTest`, an idempotency token of one byte | It demanded `UNIMPLEMENTED`, which pinned [N23](bugs/gateway-retry-is-a-new-write.md) | `RetriedWriteTest` demands that the same token is refused as too short, and changes nothing | Not yet reviewed |
-| `LibraryQuirksTest`, its scans | They had no range, so the gateway refused them whatever their filter | They have a range, so only the filter can be at fault | Not yet reviewed |
-| `OperationsTest.aLateCopyOfARefusedRequestHasNoEffect` | The copy got the id of an operation that was rolled back, which pinned [CL16](bugs/outcomes-that-were-not-so.md) | It gets the first refusal again. The table must still be there 5 s later | Not reviewed yet |
-| `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | Not yet reviewed |
+| `UnsupportedTest`, an idempotency token of one byte | It demanded `UNIMPLEMENTED`, which pinned [N23](bugs/gateway-retry-is-a-new-write.md) | `RetriedWriteTest` demands that the same token is refused as too short, and changes nothing | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
+| `LibraryQuirksTest`, its scans | They had no range, so the gateway refused them whatever their filter | They have a range, so only the filter can be at fault | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
+| `OperationsTest.aLateCopyOfARefusedRequestHasNoEffect` | The copy got the id of an operation that was rolled back, which pinned [CL16](bugs/outcomes-that-were-not-so.md) | It gets the first refusal again. The table must still be there 5 s later | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
+| `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | **Before `0c425d1a`** | | | |
 | `FloodTest`'s heap | 256 MB, and then 512 MB after failures | 256 MB | The old check. The larger heap hid S1 |
 | The wide simulation's smallest heap | 32 MB, then 48 and 56 | 32 MB | The old check |
@@ -312,18 +312,73 @@ These verdicts are from version 8. Where a row does not say that we ran somethin
 
 ## At cluster version 9
 
-Neither change has been checked independently yet.
-
 - `ArchitectureTest` lets one method make a timed wait: `OfferedPage.Stage.get`, which only passes on the application's own.
 - `StoredFormatsTest` names version 9. Only the procedures' samples have changed.
 
 ## Tables with a limit on age need no record of the time
 
 Three tests of `RunningTimeTest` demanded [the refusal that was the bug](bugs/no-record-of-the-time-stopped-tables.md), or that an expired cell still showed: `noCellIsHiddenThatAColdStartWouldBringBack…` and the two after it.
-With the same faults, they now demand that the cell is gone on time, stays gone through a cold start, and that the table takes writes. This has not been checked independently yet.
+With the same faults, they now demand that the cell is gone on time, stays gone through a cold start, and that the table takes writes.
 
 `StoredFormatsTest` has new checksums for the procedure log and snapshot, which came with the adoption of lost opens. No existing encoding changed with that.
 
 ## Unread replies
 
-`UnreadRepliesTest` now says which caller makes each read, since the server tells callers apart: the unread ones are of one, and the read that must not wait is of another. Its workload and limits are the same, and K29's mark is gone. This has not been checked independently yet.
+`UnreadRepliesTest` now says which caller makes each read, since the server tells callers apart: the unread ones are of one, and the read that must not wait is of another. Its workload and limits are the same, and K29's mark is gone.
+
+## An independent reading of the changes since `67bf8071`
+
+A reader who wrote none of them went through every line that was removed from a test, a drill or a planted bug, up to `a6b7c88f`. Changes that only add cases, follow a signature or take a `@KnownBug` away are not listed.
+
+| check | verdict |
+|---|---|
+| `StoreOnOldDisksTest.soDoesOneWhoseMoveWasUndoneInPart` | **Weaker, and restored.** It gained the odd milliseconds, but lost those from 20 to 34. They are back, and pass |
+| `LowRolesTest`, on stopped clocks | The same body under a narrower name. A connected reader may again slow expiry on a lone machine, since [the other choice expires cells early](bugs/a-monitor-stopped-expiry.md) |
+| `GranularityTestCase` | As strict for HBase's API. For the plain client the old demand lost a version, and `MicrosecondTableTest` now demands the opposite |
+| `UnsupportedTest` | As strict. Tokens are supported, so the old refusal had to go |
+| `LibraryQuirksTest`, `OperationsTest`, the three cases of `RunningTimeTest`, `EveryPort` | Stricter |
+| `NewOwnerTest`'s first case | Stricter. It undoes the easing of `cae8c171` |
+| `AbandonedAttemptTest` | Stricter. It pinned a harm, and is now an expected failure |
+| `UnreadRepliesTest` | As strict for other callers. A caller's own next read may now wait behind its unread reply |
+| `RepositoryContract` | As strict. Its default is the newest version, and older ones have cases |
+| `ArchitectureTest` | As strict. The one exempt method passes its caller's timeout on, and reads no clock |
+| `StoredFormatsTest` | Its checksums may change until version 9 is released. Until then only the stored clusters show that old data opens |
+| The planted bugs that were written anew | Each plants the same mistake, by reading. None was run |
+
+## Older easings, read again at version 9
+
+The changes in this section are that reader's own, and have not been read by another.
+
+| check | what was done |
+|---|---|
+| `ModelTest.andWhenTheClusterIsUpgradedHalfway` | `06537d2b` had cut its seeds from 20 to 8. All 20 are back, and pass |
+| `FailureDetectionTest`, a pause of twelve seconds | `f05a522d` had deleted it. It is back as an expected failure of C70 |
+| `SnapshotTrial`, `FileTrial` | They excused every rollback. Trials now begin before the faults, and until then only a deadline of their own excuses one, or for a load a raised limit. Once faults have begun every rollback is still excused. Limits change under all trials |
+| `SimulatedRun`, `ChaosTrialsTest` | One seed in nine has both trials, and so has a second minute of chaos. Chaos now waits for the trials that met its faults, which it used to abandon |
+| `ExpiringRows.allowForTimeOff` | It passed a cluster in which nothing expires. Over twelve days now fail. Below that it still cannot tell time off from a fault |
+| `MapDigest` | Only a hint excuses an older epoch after a newer |
+| `OldDisksTest` (K34), `TwoRacksTest` (K38), `StrangersTest` (K39), `DrainTest` (C35) | Each has a case that asserts the promise, and is expected to fail |
+| `AbandonDamagedLogTest` | The damaged note beside a whole log is back. Every row returns, with no operator |
+| `LostLogTest`, the drops | They had no limit, and hid [CH1](bugs/drop-waits-a-day-for-a-lost-log.md). Now they have one, and the day is skipped |
+| `LostLogTest`, the deposed coordinator | It failed at seeds that drew no standby. It now draws until there is one, and passed 20 seeds of 20 |
+| `InspectionTest.aDeathThatNobodyWatched…` | It failed at 3 seeds of 20. A server is suspect after *more* than a second by the detector's clock, which moves every 50 ms, and the test looked after exactly one. It now looks one tick later, and passed 60 seeds of 60. A first guess, a heartbeat still on its way, was wrong: with one more millisecond it failed 8 of 40 |
+| `BystandersTest.mostRacks…` | Unchanged. The timer that it once hid is gone, and it passed 10 seeds of 10 |
+| `SecureClusterTest`, `scripts/test-release.sh` | New: a bulk load, a snapshot and a backup under TLS, and a released cluster's backup to S3 |
+
+These were only read.
+
+| check | verdict |
+|---|---|
+| `OneRackTest`, 150 ms for 50 | Weaker, and right. The old limit forbade a question without which a put is lost, and the new one still catches the wait of 2 s |
+| `OldDisksTest`, the catalog a second later | As strict. The three cases run only at the newest version, so nothing shows those reports before an upgrade is finalized |
+| `Backlog` | As strict about answers. It may build its log beside flushes, and still measures what is unflushed |
+| `RunsTest`, `RehearsalTest`, `ProcedureBench` | Weaker. No promise rests on them |
+| `SecureClusterTest`, on metrics | As strict. One pass must still find them all |
+
+Still open:
+
+- The rows above that are called weaker for clocks, chaos, HDFS, quarantine, reads and the simulated months were read only as this page describes them, and stay as they are.
+- T1's and K25's marked tests check a part of their bugs' causes, and would not notice a longer outage.
+- `HdfsDefaultsTest`'s hung disk, `HdfsFaultTest.aFencedWriterCannotGoOnInANewSegment` and `FalseAlarmsTest` hold real processes to limits in real time, and have failed on starved cores. None was made to fail again.
+- The watchdog runs on virtual time, so the planted `lock-not-restored` can still crawl before it is caught.
+- CI runs no older build.

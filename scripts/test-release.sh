@@ -8,10 +8,11 @@ source "$root/scripts/jdk.sh"
 archive=$1 shaded_client=$2
 scratch=$(mktemp -d)
 home="$scratch/moved here"
+aws=(AWS_EC2_METADATA_DISABLED=true AWS_REGION=us-east-1)
 
 refloat() {
   env -i PATH="$scratch/path:$JAVA_HOME/bin" REFLOAT_CLUSTER="$scratch/cluster" \
-    REFLOAT_JAVA_OPTS="${options:-}" "$home/bin/refloat" "$@"
+    REFLOAT_JAVA_OPTS="${options:-}" "${aws[@]}" "$home/bin/refloat" "$@"
 }
 
 fail() {
@@ -57,7 +58,23 @@ refloat cluster down >/dev/null
 # The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
 ! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*|*drill*.jar|*simulation*|*shim*)" || fail "an add-on is on everybody's class path"
 [[ $(refloat backup list --from s3://backups 2>&1 || true) == *'-s3 archive'* ]] || fail "it does not say that S3 is not installed"
-[[ $(tar -tf "${archive%.tar.gz}-s3.tar") == */lib-s3/sdk-core-* ]] || fail "the -s3 archive lacks the SDK"
+tar -xf "${archive%.tar.gz}-s3.tar" -C "$home" --strip-components 1
+mkdir "$scratch/s3"
+echo '<configuration><root level="off"/></configuration>' >"$scratch/quiet.xml"
+coproc s3_server {
+  cd "$root/files/s3"
+  exec "$JAVA_HOME/bin/java" -Dlogback.configurationFile="$scratch/quiet.xml" \
+    -cp "$home/lib/*:$home/lib-s3/*" src/test/java/io/refloat/s3/S3Server.java "$scratch/s3"
+}
+read -r -t 600 endpoint key secret <&"${s3_server[0]}" || fail "the S3 server does not start"
+[[ $endpoint == http://127.0.0.1:* ]] || fail "the S3 server said '$endpoint $key $secret'"
+aws+=(AWS_ENDPOINT_URL_S3="$endpoint" AWS_ACCESS_KEY_ID="$key" AWS_SECRET_ACCESS_KEY="$secret")
+refloat cluster up >/dev/null
+refloat backup create greetings monday --to s3://backups/release >/dev/null
+refloat backup verify monday --from s3://backups/release >/dev/null
+refloat backup restore monday --from s3://backups/release --as restored >/dev/null
+[[ $(refloat get restored row) == *'grüß dich'* ]] || fail "what was backed up to S3 did not come back"
+refloat cluster down >/dev/null
 tar -xf "${archive%.tar.gz}-gateway.tar" -C "$home" --strip-components 1
 [[ $(refloat cluster up --gateway) == *BIGTABLE_EMULATOR_HOST=* ]] || fail "the gateway does not start"
 refloat cluster down >/dev/null

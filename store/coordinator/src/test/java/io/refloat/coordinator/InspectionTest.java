@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListOperationsRequest;
@@ -34,7 +35,8 @@ class InspectionTest {
         4,
         cluster -> {
           cluster.silence(cluster.servers.getFirst().node);
-          cluster.sleep(Duration.ofSeconds(1));
+          // The detector's clock moves only at its ticks.
+          cluster.sleep(Duration.ofSeconds(1).plus(FailureDetector.TICK));
           assertThat(overview(cluster).getSuspectServersList())
               .containsExactly(cluster.servers.getFirst().name);
           cluster.sleep(Duration.ofMinutes(3));

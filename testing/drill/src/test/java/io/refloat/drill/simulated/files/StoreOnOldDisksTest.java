@@ -1,6 +1,5 @@
 package io.refloat.drill.simulated.files;
 
-import io.refloat.knownbug.KnownBug;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.files.CatalogGrpc;

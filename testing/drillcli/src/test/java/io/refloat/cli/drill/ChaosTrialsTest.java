@@ -1,0 +1,27 @@
+package io.refloat.cli.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.cli.Invocation;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Trials of operations on real processes, first with no fault and then amid a storm. */
+class ChaosTrialsTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path scratch;
+
+  @Test
+  void snapshotsUndoLoadsAndBackupsAreWholeAmidChaos() throws IOException {
+    String command = "drill chaos --minutes 1 --extras snapshots,files --json --scratch " + scratch;
+    Invocation drill = Invocation.inProcess(command.split(" "));
+
+    assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();
+    assertThat(drill.json().get("faults").asInt()).isPositive();
+    assertThat(drill.json().at("/extras_checked/snapshots").asInt()).isGreaterThan(1);
+    assertThat(drill.json().at("/extras_checked/files").asInt()).isGreaterThan(1);
+  }
+}
