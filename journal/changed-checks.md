@@ -382,3 +382,5 @@ Still open:
 - `HdfsDefaultsTest`'s hung disk, `HdfsFaultTest.aFencedWriterCannotGoOnInANewSegment` and `FalseAlarmsTest` hold real processes to limits in real time, and have failed on starved cores. None was made to fail again.
 - The watchdog runs on virtual time, so the planted `lock-not-restored` can still crawl before it is caught.
 - CI runs no older build.
+`UnreadRepliesTest` now says which caller makes each read, since the server tells callers apart: the unread ones are of one, and the read that must not wait is of another. Its workload and limits are the same, and K29's mark is gone. This has not been checked independently yet.
+Nor has this one. `CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut` watches for 20 s and not three minutes, now that F14 is fixed and it runs to its end. The bug brought an election every 4 to 7 s.

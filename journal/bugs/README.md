@@ -19,7 +19,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md) | open |
-| F14 | [A good leader of the catalog is unseated while most members cannot call out](good-catalog-leader-is-unseated.md) | open |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | open |
@@ -28,7 +27,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | open, and in the fault model |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](quiet-table-slows-under-overload.md) | not reproduced |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](greedy-program-uses-up-the-catalogs-ballast.md) | open |
-| K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | open |
 | K26 | [A flood or starvation can get a healthy server evicted](floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
@@ -45,6 +43,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
+| N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | open |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 
 ## Fixed
@@ -377,3 +376,14 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
 | OT1 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
 | OT2 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |
+| ST6 | [A quota was never seen as a full disk](quota-was-not-seen-as-full.md) | fixed |
+| ST8 | [A catalog member that missed `catalog add` did not vote for the new members](member-missed-the-growth.md) | fixed |
+| AS13 | [A newcomer that could not catch up blocked every change of members](stuck-newcomer-blocked-changes.md) | fixed |
+| OP10 | [The copies of a file node that nobody could call counted as sound](uncallable-node-counted-as-sound.md) | fixed |
+| ST12 | [One slow disk held up repair](slow-disk-held-up-repair.md) | fixed |
+| ST13 | [What a crash left behind a log was counted as damage](padding-was-reported-as-damage.md) | fixed |
+| K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
+| F14 | [A good leader of the catalog was unseated while most members could not call out](good-catalog-leader-is-unseated.md) | fixed |
+| N19 | [A new catalog answered the clients of the one that it replaced](new-catalog-answered-strangers.md) | fixed |
+| N8 | [A second `lost abandon` gave up more of an earlier one's files](order-to-abandon-outlives-what-was-shown.md#a-second-order-n8) | fixed |
+| N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |

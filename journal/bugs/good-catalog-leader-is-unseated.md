@@ -1,6 +1,6 @@
 # A good leader of the catalog is unseated while most members cannot call out
 
-Id: F14. Status: open.
+Id: F14. Status: fixed.
 
 Found by: a tester, with real processes, who attacked [the fix for F12](catalog-leader-that-nobody-can-call.md), which brought it.
 
@@ -13,14 +13,13 @@ The tester counted 7 in 30 s with three members of five cut off, and 22 in 160 s
 
 A leader gives way to a majority that answers it and never calls it back (`LeaderReachability`). It cannot tell "I cannot be called" from "they cannot call". In the second case they can ask for no vote either, so nothing is gained.
 
-## Why it was not fixed
+## The fix
 
-None was tried, since each cure that we found gives a leader a new reason to stay, and a leader that stays wrongly stops all writes, as in F12. This bug stops none.
+A follower whose calls to its leader get no answer calls the other members, and says in its replies if it reaches too few to be elected. It goes by the last success, so it need not wait for a dropped call to fail.
+The leader gives way as before, unless all of those who cannot call it say so. One is enough, or a leader that nobody can call would stay beside a member that could replace it.
 
-- The leader could stay while heartbeats arrive from several machines. But a firewall that lets in only its own rack would then keep it, while it gave up every other file node.
-- A follower could say in its reply whether it reaches enough members to be elected. That looks sound, but needs calls between all members and a new field. It also takes a dropped call 5 s to fail, and the leader decides after 3 s.
-  Such a change to elections needs more testing under faults than we could give it.
+To stay while heartbeats arrive from several machines was rejected. A firewall that lets in only the leader's own rack would then keep it.
 
 ## The test
 
-`CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut`, which is expected to fail. It ends at the first new term. Whoever cures the bug should shorten its watch of three minutes.
+`CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut` failed within seconds before the fix, and now watches for 20 s.

@@ -32,6 +32,9 @@ If that node is gone for good, the operator gives the order again. So whatever h
 - If a node goes away for good between the order and the copy, the shard stays offline until the order is given again. So does one whose order was given to an older build, and not yet carried out.
 - An order takes up to three more calls of the catalog for each node that is concerned, and the catalog keeps a counter for each node that was ever given up.
 
-## What is not covered
+## A second order (N8)
 
-It is the node that is given up, and not each of its files. So a second order, which names another lost file on the node that has gone silent since, also ends the first order's wait for it. It does so even if it is cancelled.
+At first it was the node that was given up. So a second order, which named another lost file on a node that had gone silent since, also ended the first order's wait for it, even if it was cancelled.
+Now there is a counter for each copy. `SalvageTest.anOrderForAnotherFileGivesUpNoMoreOfThisLog` was seen to fail without that. An order makes up to three calls for each lost copy, 64 segments at a time, and the catalog keeps those counters.
+
+A disk that returns while the remains are being copied is still too late, and so is a node that nobody can reach. Both were silent for the whole wait when the operator gave up exactly those bytes, and nothing tells them from disks that are gone.

@@ -1,6 +1,6 @@
 # A catalog that is starved of processors commits nothing for a minute
 
-Id: K25. Status: open.
+Id: K25. Status: the limit on elections is fixed.
 
 Found by: the developer, with `refloat bench catalog --starve 80`.
 
@@ -16,11 +16,15 @@ If most of the catalog's members get about a hundredth of a core each, one chang
 
 It is known only in part. Earlier runs took 27 s without any election, so about half of the time is plain lack of a processor. Elections add the rest. A member's wait for its leader or its votes grows with the delays that it sees,
 but only to 3 s, and a longer delay teaches it nothing. So members that always take 6 s to answer never elect anybody.
-`ElectionTimeoutTest.membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat` shows that part in virtual time, and is expected to fail.
+`ElectionTimeoutTest.membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat` shows that part in virtual time, and failed before the fix.
 
 Two causes of needless elections [have been cured since](pause-unseated-the-catalogs-leader.md). The starved run was not repeated.
 
-## Why it was not fixed
+## The fix
 
-No fix was tried. A higher limit would let such members elect a leader. But they cannot tell a long delay from a fault that has healed, so failovers after a fault would become as slow as that limit, and calls between members, which get 5 s, would have to grow with it.
-That would risk the 60 s after an ordinary failure, and would still leave the half of the time that is plain lack of a processor.
+A higher limit alone was rejected, since a fault that has healed looks like a long delay, and would slow the next failover. But a fault is followed by quick answers.
+So a delay of over 3 s now raises the wait, up to 12 s, if it directly follows another. Calls between members grow with it, and a member that answers a rejoining one gets as long for its syncs.
+
+## What it cost, and what is left
+
+After two such stalls in a row, a failover is slower for some tens of seconds. Members with a hundredth of a core are still slow for plain lack of a processor.

@@ -20,6 +20,7 @@ import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.EndLogsReply;
 import io.refloat.protocol.files.EndLogsRequest;
 import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.LengthList;
 import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.LocateReply;
@@ -60,10 +61,14 @@ final class CatalogLeader implements AutoCloseable {
   private final Function<Address, CompletableFuture<String>> rackOf;
   private final NodeLiveness liveness;
   private final SupersededNodes superseded;
+  private final UncallableNodes uncallable;
+  private final long ticksBetweenCalls;
   private final NodeChangeFeed news;
   private final AcknowledgedLengths acknowledged;
   private final Repair repair;
   private final List<Metrics.Gauge> gauges;
+  private final Network network;
+  private volatile boolean bound;
   private volatile boolean closed;
 
   CatalogLeader(
@@ -72,6 +77,7 @@ final class CatalogLeader implements AutoCloseable {
       Network network,
       Environment environment) {
     this.leadership = leadership;
+    this.network = network;
     this.self = settings.address();
     this.patience = settings.timeouts().storageOutage();
     this.environment = environment;
@@ -87,6 +93,10 @@ final class CatalogLeader implements AutoCloseable {
                 .exceptionally(_ -> "");
     this.liveness = new NodeLiveness(leadership, settings.timeouts());
     this.superseded = new SupersededNodes(network, settings.timeouts().late());
+    this.uncallable = new UncallableNodes(network, settings.timeouts());
+    this.ticksBetweenCalls =
+        settings.timeouts().deadDisk().dividedBy(NodeLiveness.TICK)
+            / UncallableNodes.ROUNDS_UNTIL_VERDICT;
     this.news = new NodeChangeFeed(leadership.state(), liveness, environment);
     this.acknowledged =
         new AcknowledgedLengths(leadership, settings.timeouts(), network, environment);
@@ -100,11 +110,20 @@ final class CatalogLeader implements AutoCloseable {
             network,
             environment);
     this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
+    bindOnceBegun();
     environment.start("catalog-leader", this::tickUntilClosed);
   }
 
   boolean isReady() {
-    return leadership.holds() && leadership.state().namespace().era() > 0;
+    return leadership.holds() && bound;
+  }
+
+  /** Until then the callers of a catalog that once had this address would be let in. */
+  private void bindOnceBegun() {
+    if (!bound && leadership.state().namespace().era() > 0) {
+      network.bindTo(catalogId());
+      bound = true;
+    }
   }
 
   int catalogId() {
@@ -142,10 +161,20 @@ final class CatalogLeader implements AutoCloseable {
     if (namesake.isPresent()) {
       return NodeHeartbeatReply.newBuilder().setNamesake(namesake.get().toString()).build();
     }
-    environment.await(liveness.heard(node), patience);
-    heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
+    uncallable.heard(node);
+    boolean isUncallable = uncallable.contains(node.name());
+    if (isUncallable && !node.diskDead()) {
+      repair.heardOf(node.name());
+    }
+    environment.await(liveness.heard(node, isUncallable), patience);
+
     var reply =
         NodeHeartbeatReply.newBuilder().setRepair(leadership.state().repairPolicy().toProto());
+    for (HeldCopy copy : heartbeat.getDamagedList()) {
+      if (!repair.reportDamage(node.name(), copy)) {
+        reply.addHarmless(copy.getSegment());
+      }
+    }
     acknowledged.answer(heartbeat, reply);
     return reply.build();
   }
@@ -272,15 +301,19 @@ final class CatalogLeader implements AutoCloseable {
           eraNanos = environment.nanos();
           int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
           var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
-          leadership.submit(Command.newBuilder().setBeginEra(begin));
+          leadership.submit(Command.newBuilder().setBeginEra(begin)).thenRun(this::bindOnceBegun);
         }
         if (ticks % NodeLiveness.TICKS_A_SECOND == 1) {
           acknowledged.recallFromMembers();
         }
         environment.sleep(NodeLiveness.TICK);
+        bindOnceBegun();
         acknowledged.tick();
         liveness.tick();
         news.tick();
+        if (ticks % ticksBetweenCalls == 0) {
+          uncallable.beginRound();
+        }
 
         if (ticks % NodeLiveness.TICKS_A_SECOND == 0) {
           repair.secondHasPassed();

@@ -63,7 +63,7 @@ public final class CatalogNode implements AutoCloseable {
               network,
               environment);
       closers.push(member::close);
-      keepBallast(settings.directory(), environment);
+      Ballast ballast = keepBallast(settings.directory(), environment);
       var service = new CatalogService(member, settings, network, environment);
       CatalogMetrics.register(environment.metrics(), member, service);
       var routes = new Routes();
@@ -75,7 +75,7 @@ public final class CatalogNode implements AutoCloseable {
       closers.push(keeper::close);
       keeper.addTo(routes);
       closers.push(network.listen(settings.listen(), routes)::close);
-      member.start(service::lead);
+      member.start(service::lead, ballast::noteIfForLackOfRoom);
       return this;
     } catch (RuntimeException e) {
       close();
@@ -83,10 +83,11 @@ public final class CatalogNode implements AutoCloseable {
     }
   }
 
-  private void keepBallast(Path directory, Environment environment) {
+  private Ballast keepBallast(Path directory, Environment environment) {
     var ballast = new Ballast(directory, BALLAST_BYTES, directory.toFile()::getUsableSpace);
     closers.push(ballast::close);
     ballast.tend(environment, LEAST_FREE_BYTES);
+    return ballast;
   }
 
   private MemberDisk openDisk(CatalogSettings settings, VersionGate version) {

@@ -59,15 +59,23 @@ final class NodeLiveness {
 
   /**
    * The future completes once the catalog has the node as it describes itself. One whose disk is
-   * dead counts as dead, so that it is waited for and replaced like any other.
+   * dead, or that cannot be called, counts as dead, so that it is waited for and replaced like any
+   * other.
    */
-  CompletableFuture<?> heard(NodeRecord node) {
+  CompletableFuture<?> heard(NodeRecord node, boolean uncallable) {
     silentTicks.remove(node.name());
     NodeRecord before = leadership.state().nodes().named(node.name());
     NodeRecord now =
-        leadership.state().nodes().withKnownRetirement(node.withAlive(!node.diskDead()));
+        leadership
+            .state()
+            .nodes()
+            .withKnownRetirement(node.withAlive(!node.diskDead() && !uncallable));
     if (now.diskDead() && before != null && !before.diskDead()) {
       log.warn("File node {} at {} says that its disk is dead", node.name(), node.address());
+    }
+    if (uncallable && before != null && before.alive()) {
+      log.warn(
+          "File node {} sends heartbeats, but cannot be called at {}", node.name(), node.address());
     }
     return now.equals(before) ? CompletableFuture.completedFuture(null) : record(now);
   }

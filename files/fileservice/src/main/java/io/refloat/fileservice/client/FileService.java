@@ -233,7 +233,7 @@ public final class FileService implements SharedStorage {
       page.stream().filter(it -> paths.contains(new StoragePath(it.getPath()))).forEach(lost::add);
       page = names.listLost(page.getLast().getPath(), LOST_PAGE);
     }
-    new GivenUpNodes(names).record(lost, () -> nodes.newId().random());
+    new GivenUpNodes(names).record(lost, nodes);
     new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
     lost.stream()
         .filter(it -> it.getCutOffCount() > 0)

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import com.google.common.collect.Lists;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.ListLostReply;
@@ -9,25 +10,49 @@ import io.refloat.storage.StorageException.Reason;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.LongSupplier;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The file nodes that were silent when an operator last gave up something that they held. The order
+ * The file nodes that were silent when an operator last gave up a segment that they held. The order
  * may be carried out much later, and must not then take in a node that has gone away since.
  *
- * <p>The catalog has a counter for each such node, which is odd while the node is given up.
+ * <p>The catalog has a counter for each such copy, which is odd while the copy is given up.
  */
 record GivenUpNodes(NamespaceClient names) {
+  private static final int AT_ONCE = 64;
+
   /** Gives up the silent nodes of what is {@code lost}, and takes back the rest. */
-  void record(List<ListLostReply.Name> lost, LongSupplier callers) {
+  void record(List<ListLostReply.Name> lost, NodeDirectory nodes) {
     List<String> silent = names.silentNodes();
-    for (String node : holdersOf(lost)) {
-      long parity = silent.contains(node) ? 1 : 0;
-      for (long value = valueOf(node); value % 2 != parity; value = valueOf(node)) {
-        names.advanceGeneration(counterOf(node), value, callers.getAsLong());
+    List<Segment> segments = lost.stream().flatMap(it -> it.getSegmentsList().stream()).toList();
+    for (List<Segment> some : Lists.partition(segments, AT_ONCE)) {
+      var records = new CompletionQueue<SegmentId, Void>(nodes.environment());
+      for (Segment segment : some) {
+        records.expect(
+            SegmentId.of(segment.getId()),
+            CompletableFuture.runAsync(
+                () -> record(segment, silent, nodes),
+                work -> nodes.environment().start("give up copies", work)));
+      }
+      while (!records.isExhausted()) {
+        Throwable failure = records.next().failure();
+        if (failure != null) {
+          throw new StorageException(
+              Reason.UNAVAILABLE, "cannot record the order: " + failure.getMessage(), failure);
+        }
+      }
+    }
+  }
+
+  private void record(Segment segment, List<String> silent, NodeDirectory nodes) {
+    for (Copy copy : segment.getCopiesList()) {
+      String counter = counterOf(segment, copy.getNode());
+      long parity = silent.contains(copy.getNode()) ? 1 : 0;
+      for (long now = names.generation(counter);
+          now % 2 != parity;
+          now = names.generation(counter)) {
+        names.advanceGeneration(counter, now, nodes.newId().random());
       }
     }
   }
@@ -38,7 +63,8 @@ record GivenUpNodes(NamespaceClient names) {
     awaited.removeAll(heard.stream().map(FileNodeInfo::name).toList());
     if (!awaited.isEmpty()) {
       List<String> silent = names.silentNodes();
-      awaited.removeIf(node -> silent.contains(node) && valueOf(node) % 2 == 1);
+      awaited.removeIf(
+          node -> silent.contains(node) && names.generation(counterOf(segment, node)) % 2 == 1);
     }
     if (!awaited.isEmpty()) {
       throw new StorageException(
@@ -49,21 +75,11 @@ record GivenUpNodes(NamespaceClient names) {
     }
   }
 
-  private static Set<String> holdersOf(List<ListLostReply.Name> lost) {
-    var holders = new TreeSet<String>();
-    lost.stream()
-        .flatMap(name -> name.getSegmentsList().stream())
-        .flatMap(segment -> segment.getCopiesList().stream())
-        .forEach(copy -> holders.add(copy.getNode()));
-    return holders;
-  }
-
-  private long valueOf(String node) {
-    return names.generation(counterOf(node));
-  }
-
   /** A node's name may be as long as a counter's. */
-  private static String counterOf(String node) {
-    return "given-up/" + UUID.nameUUIDFromBytes(node.getBytes(StandardCharsets.UTF_8));
+  private static String counterOf(Segment segment, String node) {
+    return "given-up/"
+        + SegmentId.of(segment.getId())
+        + "/"
+        + UUID.nameUUIDFromBytes(node.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -266,7 +266,7 @@ final class CopyStore {
   /** Keeps new segments away for a while, unless the disk is only full: logs must go on there. */
   void writeFailed(IOException failure) {
     log.warn("A write to the disk failed: {}", failure.toString());
-    if (!folder.disk().explainsFailure()) {
+    if (!folder.disk().explains(failure)) {
       shunnedUntilNanos = environment.nanos() + SHUN_AFTER_FAILURE.toNanos();
     }
   }

@@ -42,7 +42,8 @@ final class DiskReserve implements Disk, AutoCloseable {
   DiskReserve(Disk disk, Path folder) {
     this.disk = disk;
     this.folder = folder;
-    this.ballast = new Ballast(folder, disk.ballastBytes(), () -> disk.space(folder).freeBytes());
+    this.ballast =
+        new Ballast(disk, folder, disk.ballastBytes(), () -> disk.space(folder).freeBytes());
     Space space = disk.space(folder);
     this.last = new Reading(DiskSpace.AMPLE.after(space), space);
   }
@@ -54,7 +55,7 @@ final class DiskReserve implements Disk, AutoCloseable {
 
   synchronized Reading measure() {
     unmeasuredBytes.set(0);
-    Space space = disk.space(folder);
+    var space = new Space(ballast.freeBytes(), disk.space(folder).totalBytes());
     boolean wasFull = isFull();
     last = new Reading(last.room.after(space), space);
     if (isFull() != wasFull) {
@@ -108,7 +109,8 @@ final class DiskReserve implements Disk, AutoCloseable {
   /**
    * Whether a lack of room explains a failure just now. If so, there is a little more next time.
    */
-  boolean explainsFailure() {
+  boolean explains(IOException failure) {
+    ballast.noteIfForLackOfRoom(failure);
     ballast.makeRoom(SPARE_BYTES);
     return measure().room == DiskSpace.EXHAUSTED;
   }
@@ -116,8 +118,7 @@ final class DiskReserve implements Disk, AutoCloseable {
   /** The system's words for an error can be in any language, and a quota does not show as space. */
   boolean isForLackOfRoom(IOException failure) {
     String words = String.valueOf(failure.getMessage());
-    return words.contains("No space left")
-        || words.contains("quota exceeded")
+    return ballast.noteIfForLackOfRoom(failure)
         || (measure().room == DiskSpace.EXHAUSTED && !words.contains("Input/output error"));
   }
 
@@ -136,6 +137,7 @@ final class DiskReserve implements Disk, AutoCloseable {
         bytes.position(bytes.position() + count);
         return count;
       } catch (IOException e) {
+        ballast.noteIfForLackOfRoom(e);
         // Unlike a failed sync, a write that found no room can safely be made again.
         if (!file.isOpen() || !ballast.makeRoom(bytes.remaining() + SPARE_BYTES)) {
           throw e;

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ final class FileNodeHeartbeats {
   private final CopyFolder folder;
   private final DiskProbe probe;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
+  private final Set<SegmentId> missing = ConcurrentHashMap.newKeySet();
   private boolean bound;
   private ClusterVersion recorded = ClusterVersion.OLDEST_STORED;
   private String namesake = "";
@@ -94,9 +96,11 @@ final class FileNodeHeartbeats {
   }
 
   void reportDamage(SegmentId segment, long validLength) {
-    // One that is not here at all has mostly been moved, and its reader has yet to learn of that.
-    damaged.add(folder.size(segment) > 0 ? 1 : 0);
+
     if (unreported.size() < MAX_UNREPORTED) {
+      if (folder.size(segment) == 0) {
+        missing.add(segment);
+      }
       unreported.put(segment, validLength);
     }
   }
@@ -161,6 +165,13 @@ final class FileNodeHeartbeats {
       if (heard) {
         pace.follow(reply.getRepair());
         reports.forEach(unreported::remove);
+        // One that is not here at all has mostly been moved.
+        damaged.add(
+            reports.keySet().stream()
+                .filter(
+                    it -> !reply.getHarmlessList().contains(it.toProto()) && !missing.contains(it))
+                .count());
+        missing.removeAll(reports.keySet());
         followLengths(reply);
       } else if (!reply.getNamesake().equals(namesake)) {
         log.warn("Cannot join while another {} runs at {}", self.getName(), reply.getNamesake());

@@ -78,6 +78,10 @@ final class FileNodeTracker {
     }
   }
 
+  void heardOf(String node) {
+    answered.add(node);
+  }
+
   /** Logs that time has passed and who has answered, unless all the dead have long been silent. */
   void countAbsence(Duration passed) {
     List<String> heard = answered.stream().sorted().toList();

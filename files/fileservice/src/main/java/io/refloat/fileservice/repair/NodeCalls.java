@@ -1,5 +1,6 @@
 package io.refloat.fileservice.repair;
 
+import io.refloat.environment.RetryPatience;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.RepairPolicy;
 import io.refloat.fileservice.segment.SegmentId;
@@ -27,20 +28,38 @@ record NodeCalls(Network network, Duration timeout) {
   private static final long SLOWEST_FETCH_BYTES_PER_SECOND =
       RepairPolicy.LEAST_BYTES_PER_SECOND / 4;
 
-  CompletableFuture<FetchReply> fetch(RepairTask remedy) {
+  /** Each copy of a segment gets a turn before the tries become longer. */
+  private static final int QUICK_TRIES = RepairPlanner.COPIES;
+
+  CompletableFuture<FetchReply> fetch(RepairTask remedy, int earlierFailures) {
     var request =
         FetchRequest.newBuilder()
             .setNode(remedy.target().name())
             .setSegment(remedy.segment().id().toProto())
             .setGentle(remedy.urgency().isGentle())
+            .setPatient(earlierFailures >= QUICK_TRIES)
             .setLength(remedy.segment().frames().length());
     for (NodeRecord source : remedy.sources()) {
       request.addSourcesBuilder().setNode(source.name()).setAddress(source.address().toString());
     }
-    long charged = request.getLength() * (request.getGentle() ? RepairPolicy.GENTLE_SLOWDOWN : 1);
-    Duration limit = timeout.plusSeconds(charged / SLOWEST_FETCH_BYTES_PER_SECOND);
+    Duration limit =
+        new RetryPatience(timeout, timeout.multipliedBy(16))
+            .after(earlierFailures / QUICK_TRIES)
+            .plus(throttledTime(remedy));
     return network.call(
         remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), limit);
+  }
+
+  /** Whether a remedy took far longer than its bytes explain. */
+  boolean isSlow(RepairTask remedy, Duration took) {
+    return took.compareTo(timeout.dividedBy(3).plus(throttledTime(remedy))) > 0;
+  }
+
+  private static Duration throttledTime(RepairTask remedy) {
+    long charged =
+        remedy.segment().frames().length()
+            * (remedy.urgency().isGentle() ? RepairPolicy.GENTLE_SLOWDOWN : 1);
+    return Duration.ofSeconds(charged / SLOWEST_FETCH_BYTES_PER_SECOND);
   }
 
   /** Completes if that very node is there. */

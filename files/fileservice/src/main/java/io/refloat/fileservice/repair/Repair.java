@@ -108,23 +108,34 @@ public final class Repair implements AutoCloseable {
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }
 
-  /** A node has found that its copy can serve no more than the given length. */
-  public void reportDamage(String node, HeldCopy copy) {
+  /**
+   * A node has found that its copy can serve no more than the given length. Returns whether more
+   * was counted on, as it is not of a tail that a crash has torn.
+   */
+  public boolean reportDamage(String node, HeldCopy copy) {
     StoredSegment segment = namespace.segment(SegmentId.of(copy.getSegment()));
     if (segment == null || !segment.nodes().contains(node)) {
-      return;
+      return false;
     }
     switch (segment) {
       case Open open -> {
         openSegments.sealSoon(open.id());
         mender.suspect(open.id(), node);
+        return copy.getLength() < open.acknowledged();
       }
       case Sealed sealed -> {
-        if (copy.getLength() < sealed.frames().length()) {
+        boolean isShort = copy.getLength() < sealed.frames().length();
+        if (isShort) {
           mender.suspect(sealed.id(), node);
         }
+        return isShort;
       }
     }
+  }
+
+  /** A node that counts as dead has given a sign of life, so its copies are not lost. */
+  public void heardOf(String node) {
+    fleet.heardOf(node);
   }
 
   /** A log is being sealed without one of its nodes, long before that counts as dead. */

@@ -44,7 +44,7 @@ record RepairExecutor(
           Result result = Result.FAILED;
           try {
             if (!remedy.sources().isEmpty()) {
-              fetch(remedy);
+              fetch(remedy, earlierFailures);
             }
             result = remedy.isInPlace() || list(remedy) ? Result.MADE : Result.FAILED;
             rate.add(remedy.segment().frames().length());
@@ -72,9 +72,9 @@ record RepairExecutor(
   }
 
   /** A fetch is throttled and may take minutes, so what ends the wait is its node's death. */
-  private void fetch(RepairTask remedy)
+  private void fetch(RepairTask remedy, int earlierFailures)
       throws InterruptedException, ExecutionException, TimeoutException {
-    CompletableFuture<?> fetched = nodes.fetch(remedy);
+    CompletableFuture<?> fetched = nodes.fetch(remedy, earlierFailures);
     while (true) {
       try {
         environment.await(fetched, CHECK_EVERY);

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -17,11 +18,18 @@ import java.util.stream.Stream;
 /**
  * What is wrong with the copies of one sealed segment, and what to do about it next. No step leaves
  * it with fewer sound copies, and none that is made by choice leaves it in fewer racks or zones.
+ *
+ * @param slow the nodes that get a new copy only if no other is as well placed
  */
-record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations evidence) {
+record RepairPlanner(
+    Sealed segment, FileNodeSnapshot fleet, CopyObservations evidence, Set<String> slow) {
   static final int COPIES = 3;
 
   private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
+
+  RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations evidence) {
+    this(segment, fleet, evidence, Set.of());
+  }
 
   /**
    * The quick test that nearly every segment passes: empty, or alive and staying on three racks, in
@@ -269,6 +277,12 @@ record RepairPlanner(Sealed segment, FileNodeSnapshot fleet, CopyObservations ev
       List<NodeRecord> kept, Predicate<NodeRecord> wanted, RandomGenerator random) {
     Predicate<NodeRecord> fit =
         wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
+    return targetAmong(kept, fit.and(node -> !slow.contains(node.name())), random)
+        .or(() -> slow.isEmpty() ? Optional.empty() : targetAmong(kept, fit, random));
+  }
+
+  private Optional<NodeRecord> targetAmong(
+      List<NodeRecord> kept, Predicate<NodeRecord> fit, RandomGenerator random) {
     Optional<NodeRecord> partner =
         keepsFailing() ? Optional.empty() : draw(partners(kept, fit), random);
     if (partner.isPresent() && !partner.get().tight()) {

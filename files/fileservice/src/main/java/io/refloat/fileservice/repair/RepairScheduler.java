@@ -32,6 +32,8 @@ final class RepairScheduler {
 
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
 
+  private static final Duration AVOID_SLOW_NODE_FOR = Duration.ofSeconds(30);
+
   private final Namespace namespace;
   private final Environment environment;
   private final FileNodeTracker watch;
@@ -47,6 +49,7 @@ final class RepairScheduler {
   private final TokenBucket commits;
   private final Map<SegmentId, CopyObservations> evidence = new HashMap<>();
   private final RunningFetches running = new RunningFetches();
+  private final Map<String, Long> slowAtNanos = new HashMap<>();
   private FileNodeSnapshot fleet;
   private SegmentScan sweep;
   private boolean sweepAgain;
@@ -166,6 +169,7 @@ final class RepairScheduler {
   }
 
   void work() {
+    slowAtNanos.values().removeIf(at -> environment.since(at).compareTo(AVOID_SLOW_NODE_FOR) > 0);
     noticeFleet();
     for (Runnable note; (note = notes.poll()) != null; ) {
       note.run();
@@ -227,7 +231,7 @@ final class RepairScheduler {
 
   private Optional<RepairTask> diagnose(Sealed segment) {
     SegmentId id = segment.id();
-    var diagnosis = new RepairPlanner(segment, fleet, evidenceOf(id));
+    var diagnosis = new RepairPlanner(segment, fleet, evidenceOf(id), slowAtNanos.keySet());
     backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
     if (diagnosis.soundCopies() == 0 && !segment.frames().isEmpty() && !lost.contains(id)) {
       copier.inventories().lookForStrays();
@@ -269,10 +273,14 @@ final class RepairScheduler {
     running.add(remedy);
     // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.
     revise(id, known -> known.trusting(target));
+    long start = environment.nanos();
     copier.apply(
         remedy,
         evidenceOf(id).failures(),
         result -> {
+          if (copier.nodes().isSlow(remedy, environment.since(start))) {
+            notes.add(() -> slowAtNanos.put(target, environment.nanos()));
+          }
           notes.add(() -> end(remedy, result));
           wake.raise();
         });

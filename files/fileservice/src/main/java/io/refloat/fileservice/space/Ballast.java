@@ -1,7 +1,9 @@
 package io.refloat.fileservice.space;
 
+import com.google.common.base.Throwables;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.folder.FileIo;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -26,16 +28,20 @@ public final class Ballast implements AutoCloseable {
 
   private final Path file;
   private final long wholeBytes;
-  private final LongSupplier freeBytes;
+  private final Quota quota;
   private final Lock lock = new ReentrantLock();
   private volatile boolean closed;
   private boolean warned;
 
-  /** In {@code folder}, on a disk that has {@code freeBytes} left. */
+  /** In {@code folder}, on a disk that says it has {@code freeBytes} left. */
   public Ballast(Path folder, long wholeBytes, LongSupplier freeBytes) {
+    this(FileIo.SYSTEM, folder, wholeBytes, freeBytes);
+  }
+
+  public Ballast(FileIo io, Path folder, long wholeBytes, LongSupplier freeBytes) {
     this.file = folder.resolve("ballast");
     this.wholeBytes = wholeBytes;
-    this.freeBytes = freeBytes;
+    this.quota = new Quota(io, folder, 4 * wholeBytes, freeBytes);
   }
 
   /** Until it is closed, grows while there is room, and gives way to leave {@code leastFree}. */
@@ -44,7 +50,9 @@ public final class Ballast implements AutoCloseable {
         "ballast",
         () -> {
           try {
+            quota.deleteTrial();
             while (!closed) {
+              quota.measureIfDue(environment);
               makeRoom(leastFree);
               grow(environment.random());
               environment.sleep(Timeouts.DEFAULT.heartbeat());
@@ -53,6 +61,23 @@ public final class Ballast implements AutoCloseable {
             Thread.currentThread().interrupt();
           }
         });
+  }
+
+  /** Beside the ballast. Under a quota that is less than the disk says. */
+  public long freeBytes() {
+    return quota.freeBytes();
+  }
+
+  /** Takes note of a failure if it says that there was no room, and returns whether it does. */
+  public boolean noteIfForLackOfRoom(Throwable failure) {
+    boolean says =
+        Throwables.getCausalChain(failure).stream()
+            .map(String::valueOf)
+            .anyMatch(words -> words.contains("No space left") || words.contains("quota exceeded"));
+    if (says) {
+      quota.reached();
+    }
+    return says;
   }
 
   /** What it can still give. */
@@ -64,13 +89,14 @@ public final class Ballast implements AutoCloseable {
   public boolean makeRoom(long wanted) {
     lock.lock();
     try {
-      long given = Math.min(wanted - freeBytes.getAsLong(), bytes());
+      long given = Math.min(wanted - freeBytes(), bytes());
       if (closed || given <= 0) {
         return false;
       }
       try (var open = new RandomAccessFile(file.toFile(), "rw")) {
         open.setLength(open.length() - given);
       }
+      quota.freed(given);
       if (!warned) {
         log.warn(
             "The disk is full to the last byte, so {} is being used up. Free some space", file);
@@ -99,7 +125,7 @@ public final class Ballast implements AutoCloseable {
   private void grow(RandomGenerator random) {
     lock.lock();
     try {
-      if (!closed && bytes() < wholeBytes && freeBytes.getAsLong() > 2 * wholeBytes) {
+      if (!closed && bytes() < wholeBytes && freeBytes() > 2 * wholeBytes) {
         var noise = new byte[STEP_BYTES];
         random.nextBytes(noise); // zeros would take no room on a disk that compresses
         Files.write(file, noise, StandardOpenOption.CREATE, StandardOpenOption.APPEND);

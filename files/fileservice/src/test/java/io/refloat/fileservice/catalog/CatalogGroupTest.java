@@ -9,7 +9,6 @@ import com.google.common.collect.MoreCollectors;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -118,9 +117,7 @@ class CatalogGroupTest {
     }
   }
 
-  /** The bug shows within seconds. The long watch is for a busy machine. */
   @Test
-  @KnownBug(id = "F14", failsWith = "[the term, at look")
   void aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut() throws InterruptedException {
     try (var catalog = LocalCatalog.started(root, 3)) {
       Address leader = catalog.leader();
@@ -128,7 +125,7 @@ class CatalogGroupTest {
       List<Address> followers = catalog.membersOtherThan(leader);
       catalog.cables().refuse((from, _, _) -> followers.contains(from));
 
-      for (int look = 0; look < 900; look++) {
+      for (int look = 0; look < 100; look++) {
         Thread.sleep(200);
         assertThat(termOf(catalog, leader)).as("the term, at look %d", look).isEqualTo(term);
       }

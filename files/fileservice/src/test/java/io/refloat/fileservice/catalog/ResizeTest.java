@@ -3,15 +3,20 @@ package io.refloat.fileservice.catalog;
 import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.files.group.DescribeRequest;
 import io.refloat.storage.StorageException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +72,75 @@ class ResizeTest {
 
       assertThat(membersOf(catalog)).containsExactlyInAnyOrderElementsOf(members);
     }
+  }
+
+  @Test
+  void aMemberThatMissedTheGrowthElectsALeaderWithTheNewOnes() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address absent = catalog.membersOtherThan(catalog.leader()).getFirst();
+      List<Address> added = startNewcomers(catalog, 2);
+      catalog.cables().isolate(absent);
+      catalog.client().changeMembers(List.of(), added, PATIENCE);
+      catalog.create("grown");
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  added.stream()
+                      .allMatch(
+                          it -> logEndOf(catalog, it).equals(logEndOf(catalog, catalog.leader()))));
+      catalog.membersOtherThan(absent).forEach(catalog::stop);
+      catalog.cables().heal();
+
+      assertThat(catalog.names()).containsExactly("grown");
+    }
+  }
+
+  @Test
+  void aNewcomerThatAnswersButCannotCatchUpHoldsUpNoLaterChange() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address old = catalog.membersOtherThan(catalog.leader()).getFirst();
+      List<Address> added = startNewcomers(catalog, 2);
+      var begun = new AtomicBoolean();
+      catalog
+          .cables()
+          .cut(
+              (_, to, method) -> {
+                boolean isLost =
+                    to.equals(added.getFirst())
+                        && method.equals(CatalogPeerGrpc.getAppendEntriesMethod());
+                begun.compareAndSet(false, isLost);
+                return isLost;
+              });
+      while (!begun.get()) {
+        assertThatThrownBy(
+                () -> catalog.client().replaceMember(old, added.getFirst(), Duration.ofSeconds(2)))
+            .isInstanceOf(StorageException.class);
+      }
+
+      catalog.client().replaceMember(old, added.getLast(), PATIENCE);
+
+      assertThat(membersOf(catalog)).contains(added.getLast()).doesNotContain(added.getFirst());
+    }
+  }
+
+  private static RaftPosition logEndOf(LocalCatalog catalog, Address member) {
+    var request =
+        DescribeRequest.newBuilder()
+            .addAllGroup(catalog.members().stream().map(Address::toString).toList());
+    return RaftPosition.from(
+        catalog
+            .callAt(member, CatalogPeerGrpc.getDescribeMethod(), request.build())
+            .join()
+            .getLast());
+  }
+
+  private static List<Address> startNewcomers(LocalCatalog catalog, int count) {
+    List<Address> added = Stream.generate(LocalCatalog::freeAddress).limit(count).toList();
+    List<Address> all = Stream.concat(catalog.members().stream(), added.stream()).toList();
+    added.forEach(member -> catalog.start(member, all));
+    added.forEach(catalog::awaitJoined);
+    return added;
   }
 
   private void changeWhileCreating(

@@ -11,10 +11,13 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.LocalCatalog;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.Id;
+import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FileReader;
@@ -188,6 +191,24 @@ class RepairTest {
       slow.commit();
 
       assertThat(read(service.connect(), FILE)).hasSize(40 * CONTENT.length);
+    }
+  }
+
+  @Test
+  void aCatalogThatTakesThePlaceOfOursBetweenTwoCallsCallsNoFileAbsent() throws IOException {
+    try (var catalog = LocalCatalog.started(root, 1);
+        var network = new GrpcNetwork()) {
+      Address member = catalog.members().getFirst();
+      catalog.create("ours");
+      network.bindTo(catalog.client().id(PATIENCE));
+      catalog.stopAll();
+      FileUtils.deleteFully(catalog.diskOf(member));
+      catalog.startAll().newClient().status(PATIENCE);
+
+      var lookup = LookupRequest.newBuilder().setPath("ours").build();
+      assertThatThrownBy(
+              () -> network.call(member, CatalogGrpc.getLookupMethod(), lookup, PATIENCE).join())
+          .hasMessageContaining("cluster");
     }
   }
 

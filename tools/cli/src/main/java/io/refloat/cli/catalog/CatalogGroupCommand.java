@@ -4,6 +4,7 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -38,7 +39,15 @@ public final class CatalogGroupCommand {
         }
       }
       output().progress("waiting for the members to catch up");
-      catalog.changeMembers(leaving, joining, Duration.ofSeconds(30));
+      try {
+        catalog.changeMembers(leaving, joining, Duration.ofSeconds(30));
+      } catch (StorageException e) {
+        throw new StorageException(
+            e.reason(),
+            e.getMessage()
+                + ". The change may still be made while the new members get on: see 'refloat catalog status'",
+            e);
+      }
     }
 
     @Override

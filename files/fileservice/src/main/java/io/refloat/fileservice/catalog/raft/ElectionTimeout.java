@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * How long a member waits for its leader, its followers or its votes. Like TCP's retransmission
@@ -25,6 +26,9 @@ final class ElectionTimeout {
   /** A longer silence is a fault, which we would not have waited out, and teaches nothing. */
   static final Duration LONGEST = SHORTEST.multipliedBy(12);
 
+  /** But if one such silence follows another, the members are just that slow. */
+  static final Duration LONGEST_LASTING = LONGEST.multipliedBy(4);
+
   private static final double HALF_LIFE_NANOS = LONGEST.multipliedBy(5).toNanos();
 
   /** Delays on a busy machine have a long tail, so the next may be far worse than the last. */
@@ -35,6 +39,7 @@ final class ElectionTimeout {
   private long repliesAsLeader;
   private long peakNanos;
   private long peakAtNanos;
+  private OptionalLong longStallEndedNanos = OptionalLong.empty();
 
   private record Wait(long sinceNanos, long timeoutNanos) {}
 
@@ -52,7 +57,8 @@ final class ElectionTimeout {
   synchronized Duration current() {
     double decayed =
         peakNanos * Math.pow(0.5, (environment.nanos() - peakAtNanos) / HALF_LIFE_NANOS);
-    return Duration.ofNanos(Math.clamp((long) decayed, SHORTEST.toNanos(), LONGEST.toNanos()));
+    return Duration.ofNanos(
+        Math.clamp((long) decayed, SHORTEST.toNanos(), LONGEST_LASTING.toNanos()));
   }
 
   /** From now on a message from {@code peer} is due within a heartbeat. */
@@ -98,20 +104,29 @@ final class ElectionTimeout {
         waits.values().stream()
             .sorted(Comparator.comparingLong(wait -> now - wait.sinceNanos))
             .skip(Math.max(needed - 1, 0))
-            .findFirst()
-            .filter(wait -> now - wait.sinceNanos <= LONGEST.toNanos());
+            .findFirst();
     expect(peer);
     return stall
-        .map(
-            wait ->
-                Math.min(
-                    MARGIN * (now - wait.sinceNanos - HEARTBEAT.toNanos()), 2 * wait.timeoutNanos))
+        .map(wait -> Math.min(calledForBy(wait.sinceNanos, now), 2 * wait.timeoutNanos))
         .orElse(0L);
+  }
+
+  private long calledForBy(long stalledSince, long now) {
+    long stall = now - stalledSince;
+    if (stall <= LONGEST.toNanos()) {
+      return Math.min(MARGIN * (stall - HEARTBEAT.toNanos()), LONGEST.toNanos());
+    }
+    // The answers of several peers may end one stall, which then began before it had ended.
+    long sinceLast = stalledSince - longStallEndedNanos.orElse(now);
+    longStallEndedNanos = OptionalLong.of(now);
+    return stall <= LONGEST_LASTING.toNanos() && sinceLast >= 0 && sinceLast <= LONGEST.toNanos()
+        ? 2 * stall
+        : 0;
   }
 
   private synchronized void raiseTo(long wantedNanos) {
     if (wantedNanos > current().toNanos()) {
-      peakNanos = Math.min(wantedNanos, LONGEST.toNanos());
+      peakNanos = Math.min(wantedNanos, LONGEST_LASTING.toNanos());
       peakAtNanos = environment.nanos();
     }
   }

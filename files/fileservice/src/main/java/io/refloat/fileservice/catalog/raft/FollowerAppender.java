@@ -1,6 +1,5 @@
 package io.refloat.fileservice.catalog.raft;
 
-import com.google.protobuf.ByteString;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.Address;
@@ -43,6 +42,8 @@ final class FollowerAppender extends LogAppenderBase {
   /** A member that is down is called about as often as one that is up. */
   private static final Backoff UNREACHABLE = new Backoff(RETRY_AFTER, ElectionTimeout.SHORTEST);
 
+  private static final Duration NEWCOMER_IS_STUCK = Duration.ofSeconds(8);
+
   private final RaftPeers peers;
   private final Consumer<Exception> onLogFailure;
   private final Address follower;
@@ -50,6 +51,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final DiskWatch ownDisk = new DiskWatch();
   private final AtomicReference<Runnable> onceConfirmed = new AtomicReference<>(() -> {});
   private int failures;
+  private volatile long progressNanos;
 
   FollowerAppender(
       RaftServer.Division server,
@@ -59,6 +61,7 @@ final class FollowerAppender extends LogAppenderBase {
       Consumer<Exception> onLogFailure) {
     super(server, leader, follower);
     this.peers = peers;
+    this.progressNanos = peers.environment().nanos();
     this.onLogFailure = onLogFailure;
     this.follower = RaftNames.addressOf(follower.getId());
     this.work = new Signal(peers.environment());
@@ -186,10 +189,10 @@ final class FollowerAppender extends LogAppenderBase {
     CompletableFuture<RaftMessage> reply = peers.appendEntries(follower, request);
     while (true) {
       try {
-        ByteString content = peers.environment().await(reply, peers.slowReply()).getContent();
+        RaftMessage answer = peers.environment().await(reply, peers.slowReply());
         failures = 0;
-        peers.answeredBy(follower);
-        return AppendEntriesReplyProto.parseFrom(content.toByteArray());
+        peers.answeredBy(follower, answer.getUnelectable());
+        return AppendEntriesReplyProto.parseFrom(answer.getContent().toByteArray());
       } catch (TimeoutException e) {
         peers.term(follower).thenAccept(term -> stillFollows(term, request.getLeaderTerm()));
       } catch (ExecutionException | IOException e) {
@@ -202,17 +205,24 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void stillFollows(long followersTerm, long ourTerm) {
-    if (followersTerm == ourTerm) {
+    if (followersTerm == ourTerm && !isStuckNewcomer()) {
       Runnable next = peers.electionTimeout().answered(follower, peers.othersNeeded());
       Objects.requireNonNull(onceConfirmed.getAndSet(next)).run();
       getFollower().updateLastRpcResponseTime();
     }
   }
 
+  /** Ratis gives up a change of members only if a newcomer seems to be silent. */
+  private boolean isStuckNewcomer() {
+    return peers.environment().since(progressNanos).compareTo(NEWCOMER_IS_STUCK) > 0
+        && getServer().getRaftConf().getPeer(getFollowerId()) == null;
+  }
+
   private void matched(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
     long matched = RatisInstance.lastIndexOf(request);
     getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
     getFollower().updateNextIndex(matched + 1);
+    progressNanos = peers.environment().nanos();
     if (getFollower().updateMatchIndex(matched)) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }

@@ -3,14 +3,16 @@ package io.refloat.fileservice.catalog.raft;
 import io.refloat.protocol.Address;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 
 /**
  * Finds out whether a leader can be called. All of Raft's traffic goes out from the leader, so one
  * behind a firewall would lead for ever and serve nobody. So its followers call it back, and it
- * gives way to a majority that answers it and yet never calls. Thread-safe.
+ * gives way to a majority that answers it and yet never calls, if one of those could be elected.
+ * Thread-safe.
  */
 final class LeaderReachability {
   private static final long EVERY_NANOS = Duration.ofMillis(500).toNanos();
@@ -20,6 +22,7 @@ final class LeaderReachability {
   private record Answers(long firstNanos, long lastNanos) {}
 
   private final Map<Address, Answers> uncalled = new HashMap<>();
+  private final Set<Address> unelectable = new HashSet<>();
   private long nextCallNanos;
 
   LeaderReachability(long nowNanos) {
@@ -31,6 +34,14 @@ final class LeaderReachability {
     boolean due = nowNanos - nextCallNanos >= 0;
     nextCallNanos = due ? nowNanos + EVERY_NANOS : nextCallNanos;
     return due;
+  }
+
+  synchronized void setUnelectable(Address follower, boolean now) {
+    if (now) {
+      unelectable.add(follower);
+    } else {
+      unelectable.remove(follower);
+    }
   }
 
   synchronized void calledBy(Address follower) {
@@ -47,13 +58,16 @@ final class LeaderReachability {
 
   /** It stays true for {@code slack} of silence, in which those followers elect another. */
   synchronized boolean majorityCannotCall(List<Address> members, long nowNanos, Duration slack) {
-    long count =
+    List<Address> unable =
         members.stream()
-            .filter(uncalled::containsKey)
-            .map(member -> Objects.requireNonNull(uncalled.get(member)))
-            .filter(it -> nowNanos - it.lastNanos <= slack.toNanos())
-            .filter(it -> it.lastNanos - it.firstNanos > PATIENCE_NANOS + slack.toNanos())
-            .count();
-    return count > members.size() / 2;
+            .filter(
+                member -> {
+                  Answers it = uncalled.get(member);
+                  return it != null
+                      && nowNanos - it.lastNanos <= slack.toNanos()
+                      && it.lastNanos - it.firstNanos > PATIENCE_NANOS + slack.toNanos();
+                })
+            .toList();
+    return unable.size() > members.size() / 2 && !unelectable.containsAll(unable);
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.Routes.BlockingHandler;
@@ -18,10 +19,12 @@ import io.refloat.protocol.files.group.TermReply;
 import io.refloat.protocol.files.group.TermRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
 /** Answers the other members. */
 record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
@@ -70,6 +73,7 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     var request = RequestVoteRequestProto.parseFrom(contentOf(message));
     admit(request.getServerRequest(), message);
     RatisInstance voter = member.joined();
+    catchUpIfStranger(request, voter);
     if (message.getEarly() && request.getPreVote()) {
       voter.checkOnLeader();
     }
@@ -77,11 +81,29 @@ record PeerService(RaftMember member, RaftPeers peers, MemberDisk disk) {
     return wrap(vote).toBuilder().setNonce(voter.nonce()).build();
   }
 
+  /**
+   * Ratis votes only among the members that it knows. One that has missed a change of members would
+   * wait for a leader to tell it, and there may be none without its vote.
+   */
+  private void catchUpIfStranger(RequestVoteRequestProto request, RatisInstance voter) {
+    Address candidate = RaftNames.senderOf(request.getServerRequest());
+    if (!voter.roster().everyone().containsAll(List.of(candidate, peers.self()))) {
+      TermIndexProto last = request.getCandidateLastEntry();
+      member.fallenBehind(
+          FallenBehindRequest.newBuilder()
+              .setLeader(candidate.toString())
+              .setNeeded(new RaftPosition(last.getTerm(), last.getIndex()).toMessage())
+              .build());
+    }
+  }
+
   private RaftMessage appendEntries(RaftMessage message) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(contentOf(message));
     admit(request.getServerRequest(), message);
     peers.callBack(RaftNames.senderOf(request.getServerRequest()));
-    return wrap(member.joined().appendEntries(request).toByteArray());
+    return wrap(member.joined().appendEntries(request).toByteArray()).toBuilder()
+        .setUnelectable(peers.cannotCallEnough())
+        .build();
   }
 
   private void admit(RaftRpcRequestProto header, RaftMessage message) {

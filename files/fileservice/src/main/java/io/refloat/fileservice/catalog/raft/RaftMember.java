@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,8 @@ public final class RaftMember implements GroupView, AutoCloseable {
   }
 
   /** Begins to join. {@code lead} is called each time that this member becomes the leader. */
-  public void start(Function<CatalogLeadership, Duties> lead) {
-    thread = environment.startDedicated("catalog-member", () -> run(lead));
+  public void start(Function<CatalogLeadership, Duties> lead, Consumer<Exception> onFailure) {
+    thread = environment.startDedicated("catalog-member", () -> run(lead, onFailure));
   }
 
   @Override
@@ -178,15 +179,16 @@ public final class RaftMember implements GroupView, AutoCloseable {
     }
   }
 
-  private void run(Function<CatalogLeadership, Duties> lead) {
+  private void run(Function<CatalogLeadership, Duties> lead, Consumer<Exception> onFailure) {
     try {
-      for (int failures = 0; join(); ) {
+      for (int failures = 0; join(onFailure); ) {
         long joinedNanos = environment.nanos();
         try {
           while (!closed) {
             runRatis(lead);
           }
         } catch (IOException | RuntimeException e) {
+          onFailure.accept(e);
           log.error("Catalog member {} has failed, and will rejoin", peers.self(), e);
           failures = environment.since(joinedNanos).compareTo(LONG_ENOUGH) < 0 ? failures + 1 : 1;
           rest(RESTARTS.after(failures));
@@ -198,7 +200,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
   }
 
   /** Tries until it succeeds, or until the member is closed, which gives false. */
-  private boolean join() throws InterruptedException {
+  private boolean join(Consumer<Exception> onFailure) throws InterruptedException {
     long complainedNanos = environment.nanos();
     for (int failures = 1; !closed; failures++) {
       disk.refresh();
@@ -208,6 +210,7 @@ public final class RaftMember implements GroupView, AutoCloseable {
         obstacle = null;
         return true;
       } catch (IOException | RuntimeException e) {
+        onFailure.accept(e);
         obstacle = "%s cannot join: %s".formatted(peers.self(), e.getMessage());
         if (!closed && environment.since(complainedNanos).compareTo(COMPLAIN_EVERY) > 0) {
           complainedNanos = environment.nanos();

@@ -1,9 +1,11 @@
 package io.refloat.fileservice.catalog.raft;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.RetryPatience;
 import io.refloat.fileservice.catalog.disk.MemberDiskStatus;
 import io.refloat.fileservice.catalog.disk.RaftPosition;
 import io.refloat.fileservice.catalog.disk.VoterSet;
@@ -53,6 +55,7 @@ final class RaftPeers {
   private final OwnPauses ownPauses;
   private final LeaderReachability callBacks;
   private final AtomicLong callBacksMade = new AtomicLong();
+  private final Map<Address, Long> reachedNanos = new ConcurrentHashMap<>();
   private final MemberIncarnations incarnations;
   private final long process;
 
@@ -139,19 +142,27 @@ final class RaftPeers {
     RaftMessage message =
         wrap(request.toByteArray()).toBuilder().setNonce(nonce).setEarly(early).build();
     CompletableFuture<RaftMessage> vote =
-        exchange(to, CatalogPeerGrpc.getRequestVoteMethod(), message);
+        exchange(
+            to, CatalogPeerGrpc.getRequestVoteMethod(), message, ElectionTimeout.LONGEST_LASTING);
     vote.thenRun(arrived);
     return vote;
   }
 
   CompletableFuture<RaftMessage> appendEntries(Address to, AppendEntriesRequestProto request) {
-    return exchange(to, CatalogPeerGrpc.getAppendEntriesMethod(), wrap(request.toByteArray()));
+    return exchange(
+        to,
+        CatalogPeerGrpc.getAppendEntriesMethod(),
+        wrap(request.toByteArray()),
+        Comparators.max(AFTER_A_SYNC, quick()));
   }
 
   private CompletableFuture<RaftMessage> exchange(
-      Address to, MethodDescriptor<RaftMessage, RaftMessage> method, RaftMessage request) {
+      Address to,
+      MethodDescriptor<RaftMessage, RaftMessage> method,
+      RaftMessage request,
+      Duration timeout) {
     return network
-        .call(to, method, request, AFTER_A_SYNC)
+        .call(to, method, request, timeout)
         .thenApply(
             reply -> {
               incarnations.receive(to, reply.getIncarnationsMap());
@@ -183,18 +194,43 @@ final class RaftPeers {
   void callBack(Address leader) {
     if (callBacks.takeTurn(environment.nanos())) {
       var request = TermRequest.newBuilder().setFollower(self.toString()).build();
-      network.call(leader, CatalogPeerGrpc.getTermMethod(), request, AFTER_A_SYNC);
+      reach(leader, request);
+      if (!hasReachedWithin(leader, quick())) {
+        roster.get().everyone().stream()
+            .filter(it -> !it.equals(self) && !it.equals(leader))
+            .forEach(it -> reach(it, TermRequest.getDefaultInstance()));
+      }
       if (callBacksMade.getAndIncrement() % CALL_BACKS_BETWEEN_GREETINGS == 0) {
         others().forEach(this::logEndOf); // so that an election waits for no new connection
       }
     }
   }
 
+  private void reach(Address member, TermRequest request) {
+    network
+        .call(member, CatalogPeerGrpc.getTermMethod(), request, AFTER_A_SYNC)
+        .thenRun(() -> reachedNanos.put(member, environment.nanos()));
+  }
+
+  private boolean hasReachedWithin(Address member, Duration time) {
+    Long at = reachedNanos.get(member);
+    return at != null && environment.since(at).compareTo(time) < 0;
+  }
+
+  /** Whether this follower's own calls have lately reached too few members to elect it. */
+  boolean cannotCallEnough() {
+    return reachedNanos.keySet().stream()
+            .filter(it -> hasReachedWithin(it, quick().multipliedBy(2)))
+            .count()
+        < othersNeeded();
+  }
+
   void calledBackBy(Address follower) {
     callBacks.calledBy(follower);
   }
 
-  void answeredBy(Address follower) {
+  void answeredBy(Address follower, boolean unelectable) {
+    callBacks.setUnelectable(follower, unelectable);
     callBacks.answered(follower, environment.nanos(), quick());
   }
 
@@ -229,8 +265,7 @@ final class RaftPeers {
     var namesakes = new CopyOnWriteArrayList<Address>();
     var pending = new CountDownLatch(members.size());
     for (Address member : members) {
-      network
-          .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), timeout)
+      describe(member, request.build(), timeout)
           .thenAccept(
               reply -> {
                 if (reply.getMember().equals(member.toString())) {
@@ -264,6 +299,19 @@ final class RaftPeers {
       throw new IllegalStateException("the members are of different clusters: " + clusters);
     }
     return standings;
+  }
+
+  /** To take a term needs syncs, so a member that proves to be there gets long for that. */
+  private CompletableFuture<Description> describe(
+      Address member, DescribeRequest request, Duration timeout) {
+    var method = CatalogPeerGrpc.getDescribeMethod();
+    return request.getRaiseTermTo() == 0
+        ? network.call(member, method, request, timeout)
+        : describeOnly(member, timeout)
+            .thenCompose(
+                _ ->
+                    new RetryPatience(timeout, ElectionTimeout.LONGEST_LASTING)
+                        .call(environment, time -> network.call(member, method, request, time)));
   }
 
   List<String> listFiles(Address of) throws IOException {

@@ -6,7 +6,6 @@ import static io.refloat.fileservice.catalog.raft.ElectionTimeout.SHORTEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -82,9 +81,8 @@ class ElectionTimeoutTest {
         });
   }
 
-  /** A candidate waits for under twice the timeout, so such members never elect anybody. */
+  /** A candidate waits for under twice the timeout. */
   @Test
-  @KnownBug(id = "K25", failsWith = "to be greater than: 6S")
   void membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat() {
     Simulation.run(
         1,

@@ -4,14 +4,18 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,27 @@ class OldDisksTest {
           it.await(60, RepairScenario::isWhole);
           it.service.fileNodes.getLast().kill();
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 600, 1_500})
+  void blankSectorsInEveryCopyDoNotPassForATornTail(int from) {
+    run(
+        it -> {
+          it.startLog(LOG, 0).append("x".repeat(2_000).getBytes(StandardCharsets.UTF_8)).join();
+          it.driver.sleep(SECOND);
+          SegmentId segment = SegmentId.of(it.segmentsOf(LOG).getFirst().getId());
+          it.service.clients.getLast().kill();
+          cutThePower(it, List.of());
+          for (FileNodeHost node : it.service.fileNodes) {
+            byte[] bytes = Files.readAllBytes(node.pathOf(segment));
+            Arrays.fill(bytes, from, from + 512, (byte) 0);
+            Files.write(node.pathOf(segment), bytes);
+          }
+          start(it.service.fileNodes);
+
+          assertRefused(it);
         });
   }
 

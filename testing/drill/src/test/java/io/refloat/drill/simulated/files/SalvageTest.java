@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -205,6 +207,58 @@ class SalvageTest {
           it.driver.after(RepairScenario.SECOND.multipliedBy(5), it.node("file-node-3")::start);
 
           assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+        });
+  }
+
+  @Test
+  @KnownBug(id = "N11", failsWith = "[acknowledged after the log was given up]")
+  void aWriterThatIsCutOffWithAllOfItsCopiesStopsOnceItsLogIsGivenUp() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          var inside = new ArrayList<>(List.of(it.service.clients.getLast().host()));
+          it.service.fileNodes.forEach(node -> inside.add(node.name));
+          var outside =
+              new ArrayList<>(List.of(it.service.clients.getFirst().host(), it.driver.host()));
+          it.service.consensus.members().forEach(member -> outside.add(member.name));
+          for (String one : inside) {
+            for (String other : outside) {
+              it.service.simulation.links().ignore(one, other);
+              it.service.simulation.links().ignore(other, one);
+            }
+          }
+          it.await(120, status -> status.getRepair().getLost() > 0);
+          it.driver.sleep(RepairScenario.WAIT);
+          it.client.acceptLoss(Set.of(LOG));
+          it.client.salvageLog(LOG);
+
+          assertThat(writer.append(new byte[1]).handle((_, failure) -> failure == null).join())
+              .as("acknowledged after the log was given up")
+              .isFalse();
+        });
+  }
+
+  @Test
+  void anOrderForAnotherFileGivesUpNoMoreOfThisLog() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 100);
+          StoragePath other = it.files.removeLast();
+          loseTwoNodesAndRestartTheThird(it);
+          it.client.acceptLoss(Set.of(LOG));
+          it.node("file-node-3").kill();
+          it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
+          it.client.acceptLoss(Set.of(other));
+
+          assertThatThrownBy(() -> it.client.salvageLog(LOG))
+              .hasMessageContaining("no answer from file-node-3,");
+          assertThat(it.client.salvageFile(other)).isEmpty();
         });
   }
 

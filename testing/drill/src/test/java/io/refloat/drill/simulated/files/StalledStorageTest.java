@@ -2,7 +2,6 @@ package io.refloat.drill.simulated.files;
 
 import io.refloat.environment.RackNames;
 import io.refloat.environment.Timeouts;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.Copy;
 import io.refloat.storage.LogWriter;
@@ -24,7 +23,6 @@ class StalledStorageTest {
   @TempDir Path scratch;
 
   @Test
-  @KnownBug(id = "ST6", failsWith = "storage counts as full")
   void disksThatHaveReachedAQuotaCountAsFull() {
     RepairScenario.runAtNewest(
         scratch,
