@@ -91,6 +91,22 @@ An independent trace at `67bf8071` found that opening the shards is about 1 s of
 
 To let a new scout inherit the last one's backoff would spare more calls, but failed `NewOwnerTest.aScoutThatTimesOutStrandsNobody`.
 
+## The runs with those changes
+
+These are all the runs of the independent check's scenario `starved`, unchanged: 19 nodes on two cores, and the clients on those and a third. **Every one broke the 60 s,** and no other promise.
+The machine's load was 70 to 180 on 32 cores, and just after the third run its host was seen to take 30% of each core. So the runs show no gain, and could have hidden one.
+
+| build | seed | longest outage |
+|---|---|---|
+| before | 415526007 | 124 s |
+| scouts and spaced calls | 415526007 | 111 s |
+| the same under a profiler | 415526007 | 109 s, and the last scans failed |
+| all of the above, and reconnections that back off, which were not kept | 415526007 | 123 s |
+| all of the above | 807313371 | 117 s |
+
+A coordinator was active only 30 to 48 s after the start, and opens then took another 20 to 35 s. The profile is flat. Until a coordinator is active, compilers take 37%, network threads 27% and the main threads 17%. Afterwards network threads take 40%, about half of it inside gRPC and Netty, and compilers 19%.
+Not tried: a server that gives no credit while it has shards to open, and putting picocli, which is loaded from its jar at each start, into the start-up cache.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

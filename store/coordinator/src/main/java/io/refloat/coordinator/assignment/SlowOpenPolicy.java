@@ -226,7 +226,8 @@ final class SlowOpenPolicy {
 
   /**
    * The time that the median server has spent on opening, or would need for as much work as this
-   * one has done. An idle server has spent none: it could take the shard at no cost to the others.
+   * one has done. Storage may be slow for all, so an idle server counts as the quickest of the
+   * others. If none has been seen, it counts as needing what this one did to get as far as it has.
    */
   private long usualNanos(PendingCommand open) {
     List<Effort> peers =
@@ -236,10 +237,13 @@ final class SlowOpenPolicy {
             .filter(effort -> effort.reaches(open.sinceNanos))
             .toList();
     int idle = Math.max(detector.liveServers() - 1 - peers.size(), 0);
+    long quickest =
+        peers.stream().mapToLong(Effort::nanos).min().orElse(open.advancedNanos - open.sinceNanos);
     long spent =
         StragglerRule.median(
             LongStream.concat(
-                LongStream.of(new long[idle]), peers.stream().mapToLong(Effort::nanos)));
+                LongStream.generate(() -> quickest).limit(idle),
+                peers.stream().mapToLong(Effort::nanos)));
     long speed = StragglerRule.median(peers.stream().mapToLong(Effort::bytesPerSecond));
     double needed = open.bytesDone() * 1e9 / Math.max(speed, LEAST_USUAL_BYTES_PER_SECOND);
     return Math.max(spent, (long) needed);
