@@ -81,10 +81,10 @@ public record Scan(
   }
 
   /**
-   * A row that is too large for one reply comes as several {@link Row}s with the same key, <em>each
-   * read at its own instant</em>. Deep in a column of very many versions, several may share one.
-   * Without this it comes whole and as of one instant, or ends the scan with {@code ROW_TOO_LARGE}
-   * if it has over 256 MB.
+   * A row that is too large for one reply, or takes long to filter, comes as several {@link Row}s
+   * with the same key, <em>each read at its own instant</em>. Deep in a column of very many
+   * versions, several may share one. Without this it comes whole and as of one instant, or ends the
+   * scan with {@code ROW_TOO_LARGE} if it has over 256 MB.
    */
   public Scan inPieces() {
     return new Scan(start, end, cells, maxRows, true, reversed, keys);

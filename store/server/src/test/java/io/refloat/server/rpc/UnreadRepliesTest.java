@@ -52,6 +52,27 @@ class UnreadRepliesTest {
         });
   }
 
+  @Test
+  void butNotWhileItsRequestKeepsOthersOut() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment server = simulation.driver();
+          var scheduler =
+              new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
+          var callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
+          var reply =
+              read(
+                  server,
+                  scheduler,
+                  callers.callOf("slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES)));
+
+          server.sleep(ofSeconds(12));
+
+          assertThat(reply.sent()).isCompletedWithValue(false);
+        });
+  }
+
   private static void anotherReadWaitsAtMost(Duration longest, int unread) {
     Simulation.run(
         1,
