@@ -13,6 +13,7 @@ A caller sees the frames of a reply for itself. Its own bytes vanish into buffer
 A server keeps an unsent reply for up to five minutes, unless its memory is wanted for other callers.
 
 Two other cures were weighed and not built. Doubling the time of each try spends about half of the timeout on tries that are thrown away. A repeat beside the late call halves a link that is too slow already.
+`transfer` was first a default method of `Network`. Proxies that hold up `call` then missed every write, as `NamesakeTest` showed.
 
 **Tests.** `SlowTransferTest`, and `UnreadRepliesTest.aSlowReaderThatHoldsUpOnlyItselfKeepsItsReply`. They were seen to fail with the longer patience taken out.
 

@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
-public final class GrpcNetwork implements Network {
+public final class GrpcNetwork implements Network, Network.Gradual {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;

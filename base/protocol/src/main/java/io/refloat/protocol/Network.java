@@ -41,9 +41,24 @@ public interface Network extends AutoCloseable {
    * while large messages to or from that peer make progress: its own may be behind them. A network
    * whose messages arrive at one instant has nothing to wait for.
    */
-  default <Q, R> CompletableFuture<R> transfer(
-      Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
-    return call(to, method, request, patience.usual());
+  static <Q, R> CompletableFuture<R> transfer(
+      Network network,
+      Address to,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      RetryPatience patience) {
+    return network instanceof Gradual gradual
+        ? gradual.transfer(to, method, request, patience)
+        : network.call(to, method, request, patience.usual());
+  }
+
+  /**
+   * A network that sees its messages pass. It is apart, so that one which wraps another meets every
+   * request in {@link #call}.
+   */
+  interface Gradual {
+    <Q, R> CompletableFuture<R> transfer(
+        Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience);
   }
 
   /**

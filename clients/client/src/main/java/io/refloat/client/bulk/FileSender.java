@@ -277,7 +277,8 @@ public final class FileSender {
       return server == null
           ? CompletableFuture.failedFuture(
               Status.UNAVAILABLE.withDescription("a shard is offline").asRuntimeException())
-          : network.transfer(
+          : Network.transfer(
+              network,
               server,
               StagedFilesGrpc.getAppendMethod(),
               request,

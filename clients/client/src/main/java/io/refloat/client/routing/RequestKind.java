@@ -142,16 +142,16 @@ enum RequestKind {
     var patience = new RetryPatience(CALL_TIMEOUT, longest);
     return switch (this) {
       case WRITE ->
-          network
-              .transfer(server, DataGrpc.getWriteMethod(), (WriteRequest) request, patience)
+          Network.transfer(
+                  network, server, DataGrpc.getWriteMethod(), (WriteRequest) request, patience)
               .thenApply(RequestKind::replyOf);
       case GET ->
-          network
-              .transfer(server, DataGrpc.getReadMethod(), (ReadRequest) request, patience)
+          Network.transfer(
+                  network, server, DataGrpc.getReadMethod(), (ReadRequest) request, patience)
               .thenApply(RequestKind::replyOf);
       case SCAN ->
-          network
-              .transfer(server, DataGrpc.getScanMethod(), (ScanRequest) request, patience)
+          Network.transfer(
+                  network, server, DataGrpc.getScanMethod(), (ScanRequest) request, patience)
               .thenApply(RequestKind::replyOf);
     };
   }
