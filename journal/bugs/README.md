@@ -35,7 +35,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
-| RV3 | [Every four flushes waited for a look at all shards](flushes-waited-for-a-look-each.md) | fixed |
+| RV3 | [Every four flushes waited for a look at all shards](flushes-waited-for-a-look-each.md) | open |
 | AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
 | N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |

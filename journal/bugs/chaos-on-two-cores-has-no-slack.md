@@ -103,6 +103,7 @@ The machine's load was 70 to 180 on 32 cores, and just after the third run its h
 | the same under a profiler | 415526007 | 109 s, and the last scans failed |
 | all of the above, and reconnections that back off, which were not kept | 415526007 | 123 s |
 | all of the above | 807313371 | 117 s |
+| all of the above | 871064391 | 116 s, and the last scans failed |
 
 A coordinator was active only 30 to 48 s after the start, and opens then took another 20 to 35 s. The profile is flat. Until a coordinator is active, compilers take 37%, network threads 27% and the main threads 17%. Afterwards network threads take 40%, about half of it inside gRPC and Netty, and compilers 19%.
 Not tried: a server that gives no credit while it has shards to open, and putting picocli, which is loaded from its jar at each start, into the start-up cache.

@@ -1,6 +1,6 @@
 # Every four flushes waited for a look at all shards
 
-Id: RV3. Status: fixed.
+Id: RV3. Status: open for long tails.
 
 Found by: an independent test of recovery at `67bf8071`.
 
@@ -26,7 +26,7 @@ That was not enough. The runs below are of the program that found the bug, on a 
 | also the three changes below | 13, 14; 21, 23; and 14, 13 | 4 | 19, 41 and 17 s |
 
 We had guessed that looks and flushes still set the pace, but the heap was full. Of its 256 MB, the stacks of 10,600 waiting threads took 58, some twenty decoded copies of each manifest about 25, and what `allOf` and `anyOf` had left on slow commands 12.
-Now at most 800 orphans have a thread, the commands of one recovery share a manifest, and a wait for commands leaves next to nothing behind. No run with all of that happened to have tails of 41 MB. The two changes of the third row were not measured alone, and have no test.
+Now at most 800 orphans have a thread, the commands of one recovery share a manifest, and a wait for commands leaves next to nothing behind. **But when one server of two died with a tail of 41 MB, the last shard took 63 s on three busy cores.** Each command of 512 shards may still read the whole tail, which is the next thing to try. The two changes of the third row were not measured alone, and have no test.
 
 ## The tests
 
