@@ -374,8 +374,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
 | SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
-| OT1 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
-| OT2 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |
+| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
+| PC21 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |
 | ST6 | [A quota was never seen as a full disk](quota-was-not-seen-as-full.md) | fixed |
 | ST8 | [A catalog member that missed `catalog add` did not vote for the new members](member-missed-the-growth.md) | fixed |
 | AS13 | [A newcomer that could not catch up blocked every change of members](stuck-newcomer-blocked-changes.md) | fixed |

@@ -1,6 +1,6 @@
 # An alteration committed though it could never end
 
-Id: OT1. Status: fixed.
+Id: PC20. Status: fixed.
 
 Found by: `OperationsInTroubleTest`, which runs every kind of operation on full disks, with a lost file, with a log that cannot be fenced, behind a late schema and beside a backup.
 

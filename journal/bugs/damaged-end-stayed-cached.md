@@ -1,6 +1,6 @@
 # A shard stayed offline after its damaged file had been mended
 
-Id: OT2. Status: fixed.
+Id: PC21. Status: fixed.
 
 Found by: `OperationsInTroubleTest`, in virtual time. It has not been shown on real processes, where storage checks what it returns.
 

@@ -117,20 +117,20 @@ public final class Repair implements AutoCloseable {
     if (segment == null || !segment.nodes().contains(node)) {
       return false;
     }
-    switch (segment) {
+    return switch (segment) {
       case Open open -> {
         openSegments.sealSoon(open.id());
         mender.suspect(open.id(), node);
-        return copy.getLength() < open.acknowledged();
+        yield copy.getLength() < open.acknowledged();
       }
       case Sealed sealed -> {
         boolean isShort = copy.getLength() < sealed.frames().length();
         if (isShort) {
           mender.suspect(sealed.id(), node);
         }
-        return isShort;
+        yield isShort;
       }
-    }
+    };
   }
 
   /** A node that counts as dead has given a sign of life, so its copies are not lost. */
