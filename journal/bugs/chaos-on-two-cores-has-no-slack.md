@@ -83,7 +83,7 @@ An independent trace at `67bf8071` found that opening the shards is about 1 s of
 
 - **An opening shard gets only a scout again.** `cae8c171` had sent it the whole backlog, and eased `NewOwnerTest` to match; that case is back as it was. "Still at work" no longer counts as serving while an heir may just be holding the scout. The cost is one round trip after a quick recovery, unless the map's news comes first.
 - **A server that is slow to answer gets fewer and larger calls** (`CallPacer`). In `NewOwnerTest.aServerThatIsSlowToAnswerGetsFewerAndLargerCalls` it got 29 without that, where 14 are allowed. While it is slow, a request may wait up to 1 s more in the client.
-- **Late answers count.** The coordinator's call to a server had 1 s, so a server that always took longer could not be reached: the coordinator resigned, or evicted it. Now a call with 10 s stays open beside those that fail.
+- **Late answers count.** The coordinator's call to a server had 1 s, so a server that always took longer could not be reached: the coordinator resigned, or evicted it. Now a call with 3 s stays open beside those that fail.
   The test, `FailureDetectionTest.serversThatAnswerLateAreNotTakenForUnreachable`, showed another bug: a server 400 ms away was evicted for losing large packets, since padded calls were also held for 400 ms and the small ones after them were not. Padded calls are no longer held.
 - **Small stretches of a log are read side by side,** and not three at a time. A writer on slow storage leaves many. `RecoveryTest.manySmallStretchesAreAllReadAtOnce` fails without that.
 - **Slowness sets off fewer calls.** A server asked a dozen clocks whenever two took 100 ms, four times a second. A standby asked twenty copies whenever the log was quiet for 250 ms. Those waits now grow with how long answers have lately taken (`UsualDelay`).

@@ -115,6 +115,25 @@ class FailureDetectionTest {
         });
   }
 
+  /** The delay grows by steps, so that its heartbeats never pause. */
+  @Test
+  void aServerThatAnswersTooLateForAnyClientLosesItsShards() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          for (int millis = 400; millis <= 4_000; millis += 400) {
+            cluster
+                .simulation
+                .links()
+                .delay(cluster.servers.getFirst().name, Duration.ofMillis(millis));
+            cluster.sleep(Duration.ofMillis(500));
+          }
+          assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofSeconds(40));
+        });
+  }
+
   @Test
   void aKilledServerIsFoundAtOnce() {
     SimulatedCluster.run(

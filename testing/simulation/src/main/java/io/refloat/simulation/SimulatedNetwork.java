@@ -122,6 +122,8 @@ final class SimulatedNetwork implements Network {
             .filter(it -> links.connects(own, it) && !links.rejects(own, it))
             .filter(it -> !links.ignores(own, it) && !links.ignores(it, target))
             .filter(it -> links.connects(it, target))
+            // A real witness has given its ping up long before such a round trip ends.
+            .filter(_ -> links.delayOf(target).compareTo(Duration.ofSeconds(2)) < 0)
             .toList();
     // A file node or a catalog member would say so, which most simulations do without.
     if (!links.ports.containsKey(refusing)) {

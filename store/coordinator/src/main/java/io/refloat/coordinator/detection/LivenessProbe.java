@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
@@ -40,6 +41,9 @@ final class LivenessProbe {
    * A second of refusals, or a dozen of silence. They are counted, so that a pause of ours is one.
    */
   private static final int LASTING_FAILURES = 12;
+
+  /** A server that takes longer is of no use to clients, whose calls it may also hold for 2 s. */
+  private static final Duration LATEST_USEFUL_ANSWER = Limits.CALL_TIMEOUT.minusSeconds(2);
 
   /** More than a jumbo frame holds. */
   private static final ByteString PADDING = ByteString.copyFrom(new byte[10_000]);
@@ -125,7 +129,7 @@ final class LivenessProbe {
         server,
         HostingGrpc.getAttendMethod(),
         AttendRequest.newBuilder().setTo(term.addressee(server.incarnation())).build(),
-        term.timeouts().giveUp(),
+        LATEST_USEFUL_ANSWER,
         (_, answer) -> {
           isWaitingLonger = false;
           // A prompt answer is left to the usual call, which must also judge the padded one.
