@@ -328,11 +328,12 @@ With the same faults, they now demand that the cell is gone on time, stays gone 
 
 ## An independent reading of the changes since `67bf8071`
 
-A reader who wrote none of them went through every line that was removed from a test, a drill or a planted bug, up to `a6b7c88f`. Changes that only add cases, follow a signature or take a `@KnownBug` away are not listed.
+A reader who wrote none of them went through every line that was removed from a test, a drill or a planted bug, up to `dd1ba61b`. Changes that only add cases, follow a signature or take a `@KnownBug` away are not listed.
 
 | check | verdict |
 |---|---|
 | `StoreOnOldDisksTest.soDoesOneWhoseMoveWasUndoneInPart` | **Weaker, and restored.** It gained the odd milliseconds, but lost those from 20 to 34. They are back, and pass |
+| `CatalogGroupTest.aLeaderThatClientsCanCallStays…` | **Weaker, and restored.** The fix of F14 cut its watch from three minutes to 20 s. It passes all three |
 | `LowRolesTest`, on stopped clocks | The same body under a narrower name. A connected reader may again slow expiry on a lone machine, since [the other choice expires cells early](bugs/a-monitor-stopped-expiry.md) |
 | `GranularityTestCase` | As strict for HBase's API. For the plain client the old demand lost a version, and `MicrosecondTableTest` now demands the opposite |
 | `UnsupportedTest` | As strict. Tokens are supported, so the old refusal had to go |
@@ -378,9 +379,7 @@ These were only read.
 Still open:
 
 - The rows above that are called weaker for clocks, chaos, HDFS, quarantine, reads and the simulated months were read only as this page describes them, and stay as they are.
-- T1's and K25's marked tests check a part of their bugs' causes, and would not notice a longer outage.
+- The tests of T1 and K25 in `NewOwnerTest` and `ElectionTimeoutTest` check a part of those bugs' causes, and would not notice a longer outage.
 - `HdfsDefaultsTest`'s hung disk, `HdfsFaultTest.aFencedWriterCannotGoOnInANewSegment` and `FalseAlarmsTest` hold real processes to limits in real time, and have failed on starved cores. None was made to fail again.
 - The watchdog runs on virtual time, so the planted `lock-not-restored` can still crawl before it is caught.
 - CI runs no older build.
-`UnreadRepliesTest` now says which caller makes each read, since the server tells callers apart: the unread ones are of one, and the read that must not wait is of another. Its workload and limits are the same, and K29's mark is gone. This has not been checked independently yet.
-Nor has this one. `CatalogGroupTest.aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut` watches for 20 s and not three minutes, now that F14 is fixed and it runs to its end. The bug brought an election every 4 to 7 s.

@@ -125,7 +125,7 @@ class CatalogGroupTest {
       List<Address> followers = catalog.membersOtherThan(leader);
       catalog.cables().refuse((from, _, _) -> followers.contains(from));
 
-      for (int look = 0; look < 100; look++) {
+      for (int look = 0; look < 900; look++) {
         Thread.sleep(200);
         assertThat(termOf(catalog, leader)).as("the term, at look %d", look).isEqualTo(term);
       }
