@@ -389,3 +389,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N8 | [A second `lost abandon` gave up more of an earlier one's files](order-to-abandon-outlives-what-was-shown.md#a-second-order-n8) | fixed |
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
+| CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |

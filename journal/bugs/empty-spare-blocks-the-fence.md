@@ -16,14 +16,13 @@ A writer enters a widely spread spare without telling anybody. The one copy that
 ## The fix
 
 Each such spare names up to four other file nodes as its *keepers*. Before the writer sends anything there, the catalog or all keepers but one note that it is entered, whichever is first.
-The note is an acknowledged length of 0, so it is saved and passed on to the catalog as lengths are. A sealer that hears one empty copy, and then two keepers without a note, seals the spare as empty unless the catalog has heard otherwise.
+The note is an acknowledged length of 0, so it is saved and passed on to the catalog as lengths are. A sealer that hears one empty copy, and then [every keeper](keeper-on-an-empty-disk-denied-a-spare.md) without a note, seals the spare as empty unless the catalog has heard otherwise.
 `spare.pml` checks that, and finds each of five mistakes. The test was seen to fail without the fix. `aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither` guards the other side.
 
 ## What else was weighed
 
 - To seal it as empty if no length is on record would lose the first quarter of a second in a segment to one old disk.
 - To register every spare as unused would make every move wait for the catalog.
-- With two keepers of three, a sealer could not do without two racks of four.
 - A single keeper was tried on four file nodes. It is the very node that the writer is leaving, so the log stopped with the catalog, and `HintTest.aLogDoesNotLeaveASlowNodeForThatRack` failed.
 
 ## What it cost

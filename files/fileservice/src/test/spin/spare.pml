@@ -3,7 +3,7 @@
  * passes its note on to the catalog, and then forgets it. Any other seal is as in segment.pml.
  *
  *   spin -run spare.pml                     finds no error
- *   spin -DASK_ONE_KEEPER -run spare.pml    finds one, as does each other mistake in an #ifdef
+ *   spin -DASK_ALL_BUT_ONE -run spare.pml   finds one, as does each other mistake in an #ifdef
  */
 #define count(of) (of[0] + of[1] + of[2] + of[3])
 
@@ -46,6 +46,11 @@ active proctype old_disk() {
   atomic { token = false; has_entry = false }
 }
 
+active [2] proctype bad_disk_of_a_keeper() {
+  byte n;
+  atomic { select(n : 0 .. 3); note[n] = false; n = 0 }
+}
+
 active proctype sealer() {
   bool denies[4];
   byte n;
@@ -57,10 +62,10 @@ end_revoking:
 #endif
   do
   :: atomic { select(n : 0 .. 3); denies[n] = denies[n] || !note[n]; n = 0 }
-#ifdef ASK_ONE_KEEPER
-  :: count(denies) >= 1 -> break
+#ifdef ASK_ALL_BUT_ONE
+  :: count(denies) >= 3 -> break
 #endif
-  :: count(denies) >= 2 -> break
+  :: count(denies) == 4 -> break
   od;
 end_sealing:
 #ifdef SEAL_THOUGH_THE_CATALOG_HAS_HEARD

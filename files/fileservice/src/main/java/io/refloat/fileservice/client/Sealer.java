@@ -65,7 +65,7 @@ final class Sealer {
     List<Testimony> heard = revocation.hearAll();
     return heard.size() == asked
         && SealChoice.from(heard, open).isEmpty()
-        && !keepers.proveEmpty(open, heard);
+        && !isEmptySpare(open, heard);
   }
 
   private Optional<SegmentChain> seal(
@@ -114,7 +114,7 @@ final class Sealer {
           .build();
     }
     List<Testimony> heard = new TokenRevocation(nodes, calls, listed, _ -> true).hearEnough();
-    if (SealChoice.from(heard, listed).isEmpty() && keepers.proveEmpty(listed, heard)) {
+    if (SealChoice.from(heard, listed).isEmpty() && isEmptySpare(listed, heard)) {
       return withUnheard(OpenSegment.sealed(id, FrameRange.EMPTY, List.of()), listed, heard)
           .addAllKeepers(listed.getKeepersList())
           .build();
@@ -149,6 +149,13 @@ final class Sealer {
       least = Math.max(least, recall.acknowledgedOf(id, choice.witnesses()));
     }
     return listed.toBuilder().setAcknowledged(least).build();
+  }
+
+  private boolean isEmptySpare(Segment open, List<Testimony> heard) {
+    SegmentId id = SegmentId.of(open.getId());
+    return keepers.proveEmpty(open, heard)
+        && followed.lengthOf(id) == 0
+        && recall.acknowledgedOf(id, 0) == 0;
   }
 
   /** Whether a witness stands for the choice, and no copy knows of more that was acknowledged. */

@@ -6,6 +6,7 @@ import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.EnteredReply;
 import io.refloat.protocol.files.EnteredRequest;
 import io.refloat.protocol.files.Id;
+import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.Segment;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,14 +19,14 @@ import java.util.stream.Stream;
 /**
  * Lets a spare be sealed when only one of its copies answers, and that may be old. Each spare names
  * a few other file nodes as its <em>keepers</em>. Before the writer sends anything there, the
- * catalog or all keepers but one note that. So the catalog and any two keepers can show that it is
- * empty, as {@code spare.pml} checks.
+ * catalog or all keepers but one note that. So the catalog and all keepers together can show that
+ * it is empty, even if some of them have lost their notes, as {@code spare.pml} checks.
  */
 record SpareKeepers(NodeDirectory nodes) {
-  /** So that a writer can do without one rack, and a sealer without two. */
+  /** So that a writer can do without one rack, and its note outlives the disks of two more. */
   private static final int MOST = 4;
 
-  private static final int NEEDED_FOR_A_SEAL = 2;
+  private static final int FEWEST = 2;
 
   /**
    * If it can be helped, no two are in a rack whose loss would send the writer to this spare. A
@@ -40,11 +41,7 @@ record SpareKeepers(NodeDirectory nodes) {
       Optional<FileNodeInfo> next =
           placement
               .bestOf(working().filter(it -> !barredRacks.contains(it.rack())), chosen)
-              .or(
-                  () ->
-                      placement
-                          .bestOf(working(), chosen)
-                          .filter(_ -> keepers.size() < NEEDED_FOR_A_SEAL));
+              .or(() -> placement.bestOf(working(), chosen).filter(_ -> keepers.size() < FEWEST));
       if (next.isEmpty()) {
         break;
       }
@@ -55,7 +52,7 @@ record SpareKeepers(NodeDirectory nodes) {
       chosen.add(keeper);
       keepers.add(keeper.name());
     }
-    return keepers.size() < NEEDED_FOR_A_SEAL ? List.of() : List.copyOf(keepers);
+    return keepers.size() < FEWEST ? List.of() : List.copyOf(keepers);
   }
 
   private Stream<FileNodeInfo> working() {
@@ -71,7 +68,7 @@ record SpareKeepers(NodeDirectory nodes) {
   /** Runs {@code whenNoted} once enough keepers have the note, which may be never. */
   void noteEntered(OpenSegment spare, Runnable whenNoted) {
 
-    var awaited = new AtomicInteger(spare.keepers().size() - NEEDED_FOR_A_SEAL + 1);
+    var awaited = new AtomicInteger(spare.keepers().size() - 1);
     for (FileNodeInfo keeper : nodes.named(spare.keepers())) {
       ask(keeper, spare.id().toProto(), true)
           .thenRun(
@@ -89,7 +86,8 @@ record SpareKeepers(NodeDirectory nodes) {
    */
   boolean proveEmpty(Segment spare, List<Testimony> heard) {
     if (spare.getKeepersCount() == 0
-        || heard.isEmpty()
+        || spare.getAcknowledged() > 0
+        || heard.stream().noneMatch(it -> it.standing() == Standing.FOUND)
         || !heard.stream().allMatch(it -> it.frames().isEmpty())) {
       return false;
     }
@@ -97,7 +95,7 @@ record SpareKeepers(NodeDirectory nodes) {
     nodes
         .named(spare.getKeepersList())
         .forEach(it -> answers.expect(it, ask(it, spare.getId(), false)));
-    int awaited = NEEDED_FOR_A_SEAL;
+    int awaited = spare.getKeepersCount();
     while (awaited > 0 && !answers.isExhausted()) {
       EnteredReply reply = answers.next().reply();
       if (reply != null && reply.getEntered()) {

@@ -89,9 +89,9 @@ final class Season {
   /** Stops early at a violation, so that the logs end near its cause. */
   Drill.Findings last(Duration length) throws IOException, InterruptedException {
     startLoad();
-    long end = load.now() + length.toNanos();
     try (extras) {
       extras.start();
+      long end = load.now() + length.toNanos();
       while (load.now() < end && run.violations().isEmpty()) {
         Duration left = Duration.ofNanos(end - load.now());
         Duration drawn = dice.between(SHORTEST_STORM, LONGEST_STORM);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.cli.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,6 +17,7 @@ class ChaosTrialsTest {
   Path scratch;
 
   @Test
+  @Timeout(value = 12, unit = TimeUnit.MINUTES) // more than the drill's own limits add up to
   void snapshotsUndoLoadsAndBackupsAreWholeAmidChaos() throws IOException {
     String command = "drill chaos --minutes 1 --extras snapshots,files --json --scratch " + scratch;
     Invocation drill = Invocation.inProcess(command.split(" "));

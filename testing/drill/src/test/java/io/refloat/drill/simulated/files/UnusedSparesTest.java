@@ -14,12 +14,14 @@ import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On three racks, a spare that avoids one of them lies in only two. */
 class UnusedSparesTest {
@@ -170,8 +172,9 @@ class UnusedSparesTest {
         });
   }
 
-  @Test
-  void aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither(boolean twoKeepersForget) {
     RepairScenario.runAtNewest(
         scratch,
         4,
@@ -198,8 +201,14 @@ class UnusedSparesTest {
                   .findAny()
                   .orElseThrow();
           Files.write(firstCopyOf(it, entered), new byte[0]);
-          List<String> absent =
-              List.of(entered.getCopies(1).getNode(), entered.getCopies(2).getNode());
+          var absent =
+              new ArrayList<>(
+                  List.of(entered.getCopies(1).getNode(), entered.getCopies(2).getNode()));
+          if (twoKeepersForget) {
+            it.node(entered.getKeepers(0)).files().wipe();
+            it.node(entered.getKeepers(1)).files().wipe();
+            absent.addAll(entered.getKeepersList().subList(2, entered.getKeepersCount()));
+          }
           it.service.consensus.members().forEach(CatalogHost::start);
           it.service.fileNodes.stream()
               .filter(node -> !absent.contains(node.name))
