@@ -383,3 +383,13 @@ Still open:
 - `HdfsDefaultsTest`'s hung disk, `HdfsFaultTest.aFencedWriterCannotGoOnInANewSegment` and `FalseAlarmsTest` hold real processes to limits in real time, and have failed on starved cores. None was made to fail again.
 - The watchdog runs on virtual time, so the planted `lock-not-restored` can still crawl before it is caught.
 - CI runs no older build.
+
+A second independent reader checked the restorations above.
+
+- Chaos counted its rounds with no fault against the time for storms. That is mended.
+- `InspectionTest` looks 50 ms later, because the clock that it reads moves by ticks. Its bounds on eviction are the same.
+- `FileRunTest` has another schedule, and nothing asserts that it still loses a call to copy files.
+- The trials' excuse for a raised limit also covers a lowered or unchanged one.
+- The rest are as strict or stricter.
+
+Nobody has checked that simulated witnesses no longer reach a node 2 s away, or that `UnreadRepliesTest` now names its callers.

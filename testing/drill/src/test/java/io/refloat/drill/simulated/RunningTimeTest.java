@@ -49,6 +49,24 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug(id = "CN10", failsWith = "a cell that expired unread")
+  void timeThatWasServedButNotRecordedStillCountsAfterAFullStop() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+          cluster.sleep(ofSeconds(120));
+          cluster.restartAfter(ofSeconds(1));
+
+          assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
+        });
+  }
+
+  @Test
   void whatIsWrittenWhileAMachinesClockIsBehindOutlastsItsMending() {
     run(
         1,
