@@ -156,6 +156,11 @@ public record ReplaceRows(
     if (unflushed.isPresent()) {
       return unflushed.get().begin();
     }
+    // Checked afterwards, a range would count twice.
+    boolean returnsRange = !snapshot.isEmpty() && keepsTable(step.state());
+    if (returnsRange && refusal(step.state()).isPresent()) {
+      return check(step);
+    }
     Optional<TableState> old = step.state().tableNamed(table);
     if (undoable) {
       old.ifPresent(it -> SnapshotSteps.forUndo(step).take(it, range, origin()));
@@ -170,7 +175,7 @@ public record ReplaceRows(
       step.change(new ClusterChange.SnapshotRestored(snapshot, options.maxAgeMicros()));
     }
     // Other tables may have taken the room meanwhile.
-    return check(step);
+    return returnsRange ? step.done() : check(step);
   }
 
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {

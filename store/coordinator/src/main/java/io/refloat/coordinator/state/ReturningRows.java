@@ -4,11 +4,17 @@ import io.refloat.environment.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** How the rows of a snapshot of a range fit their table, which may have been altered since. */
 public record ReturningRows(ClusterState state, Snapshot snapshot) {
   /** A read may look at each of them for every column. */
   private static final int MOST_RANGES = 100;
+
+  /** For all schemas together. One is logged as one record, and all are in the state's image. */
+  private static final long MOST_BYTES = 6 << 20;
+
+  private static final int BYTES_BESIDE_KEYS = 64;
 
   /** Whether they need former limits of their own. */
   public boolean needOwnLimits() {
@@ -25,7 +31,13 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
     if (needOwnLimits() && ClusterVersion.V9.isAfter(state.version().active())) {
       return Optional.of("a limit has been raised, and the cluster is not yet at version 9");
     }
-    return schema().families().stream().anyMatch(it -> it.returned().size() > MOST_RANGES)
+    TableDescriptor after = schema();
+    if (needOwnLimits() && bytesOfAllRangesWith(after) > MOST_BYTES) {
+      return Optional.of(
+          "a limit has been raised, and the cluster has no room for more ranges that return past"
+              + " one (the snapshots of earlier undos take some)");
+    }
+    return after.families().stream().anyMatch(it -> it.returned().size() > MOST_RANGES)
         ? Optional.of(
             "a limit has been raised, and "
                 + MOST_RANGES
@@ -40,6 +52,27 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
             present().families().stream()
                 .map(now -> differingBefore(now).map(then -> sparing(now, then)).orElse(now))
                 .toList());
+  }
+
+  /** The table's present schema counts too, since the undo's own snapshot keeps it. */
+  private long bytesOfAllRangesWith(TableDescriptor after) {
+    return bytesOfRanges(after)
+        + Stream.concat(
+                state.tables().stream().map(TableState::schema),
+                state.snapshots().all().stream().map(it -> it.head().schema()))
+            .mapToLong(ReturningRows::bytesOfRanges)
+            .sum();
+  }
+
+  static long bytesOfRanges(TableDescriptor schema) {
+    long bytes = 0;
+    for (FamilyDescriptor family : schema.families()) {
+      for (ReturnedRowsDescriptor range : family.returned()) {
+        bytes += BYTES_BESIDE_KEYS + range.rows().keyBytes();
+        bytes += (long) TableTotals.BYTES_OF_FORMER_LIMITS * range.former().size();
+      }
+    }
+    return bytes;
   }
 
   private FamilyDescriptor sparing(FamilyDescriptor now, FamilyDescriptor then) {

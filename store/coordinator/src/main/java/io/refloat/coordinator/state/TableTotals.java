@@ -5,7 +5,7 @@ import java.util.List;
 /** What all tables take together, kept up as they change so that a new one need not add it up. */
 public final class TableTotals {
   private static final int BYTES_BESIDE_NAME = 64;
-  private static final int BYTES_OF_FORMER_LIMITS = 32;
+  static final int BYTES_OF_FORMER_LIMITS = 32;
 
   private long weight;
   private long familyBytes;

@@ -14,6 +14,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A limit changes at one instant, however long its servers take to hear of it. */
@@ -142,6 +143,31 @@ class ChangedLimitsTest extends SnapshotTestCase {
           session.run(alter(F));
 
           session.assertRefused(OperationRequest.restoreSnapshot(undo), Code.INVALID, "clone it");
+        });
+  }
+
+  /** Each of these ranges adds 0.8 MB to the schema, and each undo keeps the schema before it. */
+  @Test
+  void undosPastARaisedLimitAreRefusedBeforeTheyFillTheCoordinator() {
+    run(
+        session -> {
+          List<Family> families =
+              IntStream.range(0, 100).mapToObj(i -> Family.named("f" + i)).toList();
+          session.run(OperationRequest.createTable("wide", families, List.of()));
+          List<OperationRequest> undos =
+              IntStream.range(0, 4)
+                  .mapToObj(i -> copyFromUtf8(i + "x".repeat(4_000)))
+                  .map(it -> session.runUndoably(OperationRequest.deletePrefix("wide", it)))
+                  .map(it -> OperationRequest.restoreSnapshot(it))
+                  .toList();
+          List<Family> raised = families.stream().map(it -> it.withMaxVersions(2)).toList();
+          session.run(OperationRequest.alterTable("wide", raised, List.of()));
+          List<String> kept = undos.stream().limit(3).map(session::runUndoably).toList();
+
+          session.assertRefused(undos.getLast(), Code.INVALID, "no room");
+
+          kept.forEach(it -> session.run(OperationRequest.deleteSnapshot(it)));
+          session.run(undos.getLast());
         });
   }
 

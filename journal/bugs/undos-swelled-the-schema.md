@@ -1,0 +1,17 @@
+# Undos past a raised limit filled the coordinator's heap
+
+Id: BR1. Status: fixed.
+
+Found by: an independent test of the fixes at `67a9cd19`.
+
+**How it showed.** Many prefixes were deleted, the families' limits were raised, and the deletes were undone. A coordinator with 256 MB ran out of memory after 68 undos with 100 families, or 40 to 50 with ten families and keys of 4 KB. With a larger heap, a record outgrew the log's limit.
+
+**Cause.** [Such an undo](undo-went-by-limits-that-had-ended.md) adds its range to every family, and its own snapshot keeps the schema before it. So the state grew with the square of the undos, and no limit on size counted the ranges.
+
+**Fix.** `ReturningRows` refuses such an undo if the ranges in all tables and snapshots would pass 6 MiB. They also count in a snapshot's weight, so that later snapshots cannot multiply them without bound. The last check of a range now comes just before it returns, since afterwards it would count twice.
+
+To store each range once for all families and snapshots would allow more undos. That changes the formats, and was not tried.
+
+**Test.** `ChangedLimitsTest.undosPastARaisedLimitAreRefusedBeforeTheyFillTheCoordinator` was seen to fail. The added weight has no test of its own.
+
+**Cost.** With 100 families and keys of 4 KB, the fourth such undo is refused. Its snapshot stays and can be cloned. Deleting the earlier undos' snapshots makes some room.
