@@ -101,6 +101,30 @@ class DedupTableTest {
     assertThat(memory.recall(honest)).isEqualTo(APPLIED);
   }
 
+  /** Each idempotency token is a client of its own, and its start time is its stamp. */
+  @Test
+  @KnownBug(id = "BR2", failsWith = "but was: Forgotten")
+  void everyTokenOfALargeBatchWithOneStartTimeIsNew() {
+    var memory = new DedupTable(1 << 20);
+    for (long token = 1; token <= 40_000; token++) {
+      var id = new ChangeId(token, 1, 900 * MINUTE, 0);
+      assertThat(memory.recall(id)).isNull();
+      memory.remember(id, APPLIED);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "BR2", failsWith = "but was: Forgotten")
+  void aFreshTokenIsNewAfterManyFromAClockThatIsAhead() {
+    var memory = new DedupTable(1 << 20);
+    long now = 900 * MINUTE;
+    for (long token = 1; token <= 10_000; token++) {
+      memory.remember(new ChangeId(token, 1, now++ + 55_000, 0), APPLIED);
+    }
+
+    assertThat(memory.recall(new ChangeId(10_001, 1, now, 0))).isNull();
+  }
+
   /** Stamps are wild, numbers come out of order, and the memory is far too small. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
