@@ -43,6 +43,7 @@ The three that broke the 60 s shared four cores with other clusters, and were no
 
 - CI at `67a9cd19`, on cores that it shared with all the above, was stopped after three failures. `drill failover` with the seed 154752914 kept requests waiting for 18 and 19 s, `RollingRestartTest` passed its five minutes, and `StoredClusterTest` could not finalize because a server did not answer. We count them under T1, and did not trace them.
 - The gateway's model with faults and the seed 1 once gave `DEADLINE_EXCEEDED` for an invalid entry of a batch. That is not explained.
+- `scripts/write-fixture 9` failed once beside CI, because cells that were meant to stay in the log had been copied out of it. Its second run wrote the fixture.
 
 ## Leads, none reproduced
 
