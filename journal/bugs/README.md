@@ -333,7 +333,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP7 | [A server took its version from another cluster](version-came-from-another-cluster.md) | fixed |
 | UP11 | [The migration stopped at a table with no family](migration-stopped-at-a-bare-table.md) | fixed |
 | AS5 | [The shipped systemd unit forbade backups to a folder](systemd-unit-forbade-backups.md) | fixed |
-| BR1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed |
+| BR1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
 | PC3 | [The undo of a range delete went by limits that had come and gone](undo-went-by-limits-that-had-ended.md) | fixed |
 | SN10 | [A bulk load kept two cells without a timestamp in one column](load-kept-two-cells-without-a-timestamp.md) | fixed |
 | SN1, SN2 | [Range deletes in a row left a shard that took no writes, or never opened](range-deletes-multiplied-references.md) | fixed |
