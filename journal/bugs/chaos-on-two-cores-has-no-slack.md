@@ -86,8 +86,8 @@ An independent trace at `67bf8071` found that opening the shards is about 1 s of
 - **Late answers count.** The coordinator's call to a server had 1 s, so a server that always took longer could not be reached: the coordinator resigned, or evicted it. Now a call with 3 s stays open beside those that fail.
   The test, `FailureDetectionTest.serversThatAnswerLateAreNotTakenForUnreachable`, showed another bug: a server 400 ms away was evicted for losing large packets, since padded calls were also held for 400 ms and the small ones after them were not. Padded calls are no longer held.
 - **Small stretches of a log are read side by side,** and not three at a time. A writer on slow storage leaves many. `RecoveryTest.manySmallStretchesAreAllReadAtOnce` fails without that.
-- **Slowness sets off fewer calls.** A server asked a dozen clocks whenever two took 100 ms, four times a second. A standby asked twenty copies whenever the log was quiet for 250 ms. Those waits now grow with how long answers have lately taken (`UsualDelay`).
-  `SlowWitnessesTest` fails without that, and in `SlowFollowerTest` 421 calls become 270. The same change to `StorageClockCheck` has no test. The cost: in a slow cluster, a dead witness holds a request up for up to 1.6 s, and not 0.1 s.
+- **Slowness sets off fewer calls.** A standby asked twenty copies whenever the log was quiet for 250 ms. That wait now grows with how long answers have lately taken (`UsualDelay`), and in `SlowFollowerTest` 421 calls become 270.
+  The same for a server's questions about clocks was taken out again. With it, `AnchoredClocksTest.briefSuspensionsOfEitherOfTwoMachinesDoNotAddUp` found a timestamp about a second behind, on 1 seed of 30, and without it on none. That is too few to prove it the cause, and a sweep of 500 seeds ran out of time. But it had shown no gain.
 
 To let a new scout inherit the last one's backoff would spare more calls, but failed `NewOwnerTest.aScoutThatTimesOutStrandsNobody`.
 

@@ -39,8 +39,22 @@ Many fixes were only read, and none of those after `d0bec1d1` has been tested in
 
 The three that broke the 60 s shared four cores with other clusters, and were not repeated.
 
+## The main job
+
+`./refloat drill rack-loss --shape twentieth` ran in turn on an idle machine of 32 cores. Each run checked about 43 million writes, and all passed. The host was noisy, and the ranges show no difference.
+
+| build | seeds | blackout, s |
+|---|---|---|
+| `67bf8071` | 700639027, 1205928256, 560730819 | 1.89, 1.65, 1.32 |
+| `81bdb66a` | 1256246804, 239956160, 675056026 | 1.36, 1.79, 1.88 |
+
+## The reproductions of losses
+
+At `6f159efe`, 68 of the testers' 72 programs held. PC11 is broken. Those of PC8, GW1 and ST2 did not stage their cases, which is no pass.
+
 ## Other failed runs
 
+- CI at `5211eb72` failed only in `AnchoredClocksTest`, and [a change was undone](../bugs/chaos-on-two-cores-has-no-slack.md) for that.
 - CI at `67a9cd19`, on cores that it shared with all the above, was stopped after three failures. `drill failover` with the seed 154752914 kept requests waiting for 18 and 19 s, `RollingRestartTest` passed its five minutes, and `StoredClusterTest` could not finalize because a server did not answer. We count them under T1, and did not trace them.
 - The gateway's model with faults and the seed 1 once gave `DEADLINE_EXCEEDED` for an invalid entry of a batch. That is not explained.
 - `scripts/write-fixture 9` failed once beside CI, because cells that were meant to stay in the log had been copied out of it. Its second run wrote the fixture.

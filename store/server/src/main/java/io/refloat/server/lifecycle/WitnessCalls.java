@@ -5,7 +5,6 @@ import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
 import io.refloat.environment.Timeouts;
-import io.refloat.environment.UsualDelay;
 import io.refloat.environment.clock.Anchor;
 import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
@@ -19,7 +18,6 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.SharedStorage;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +39,6 @@ public final class WitnessCalls {
   private final Environment environment;
   private final Timeouts timeouts;
   private final SilenceFeed silence;
-  private final UsualDelay usual;
 
   /** Those whose last answer was late, or none. They are not among the first that are asked. */
   private final Set<String> slow = ConcurrentHashMap.newKeySet();
@@ -66,12 +63,6 @@ public final class WitnessCalls {
     this.environment = environment;
     this.timeouts = timeouts;
     this.silence = silence;
-    usual = new UsualDelay(timeouts.late().dividedBy(2));
-  }
-
-  /** After which a server's answer is late. */
-  Duration patience() {
-    return timeouts.lag().plus(usual.times(3));
   }
 
   Executor afterTurn() {
@@ -156,7 +147,7 @@ public final class WitnessCalls {
 
   private CompletableFuture<ClockReading> askBriefly(String server) {
     CompletableFuture<ClockReading> call = askServer(server).copy();
-    Environment.Alarm late = environment.after(patience(), () -> call.cancel(false));
+    Environment.Alarm late = environment.after(timeouts.lag(), () -> call.cancel(false));
     return call.whenComplete(
         (_, failure) -> {
           late.cancel();
@@ -171,11 +162,8 @@ public final class WitnessCalls {
     return ask(Address.parse(server), HostingGrpc.getWitnessMethod())
         .whenComplete(
             (_, failure) -> {
-              if (failure == null && environment.since(sent).compareTo(patience()) <= 0) {
+              if (failure == null && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
                 slow.remove(server);
-              }
-              if (failure == null) {
-                usual.record(environment.since(sent));
               }
             });
   }

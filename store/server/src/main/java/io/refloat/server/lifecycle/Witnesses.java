@@ -52,7 +52,6 @@ public final class Witnesses implements AutoCloseable {
   private final AtomicLong storageAgreedAt = new AtomicLong(Long.MIN_VALUE);
   private final AtomicLong anotherRackAgreedAt = new AtomicLong(Long.MIN_VALUE);
   private volatile long agreedAt;
-  private volatile long roundIsLateAt = Long.MIN_VALUE;
   private volatile long laterClockHeardAt = Long.MIN_VALUE;
   private volatile long allAskedAt = Long.MIN_VALUE;
 
@@ -94,8 +93,7 @@ public final class Witnesses implements AutoCloseable {
 
   /**
    * Makes a round every heartbeat from now on, unless a coordinator on another machine has just
-   * agreed. It waits for the last round only as long as answers usually take, since its questions
-   * may have been lost.
+   * agreed. It does not wait for the last round, whose questions may have been lost.
    */
   public void watch() {
     if (closed) {
@@ -104,8 +102,7 @@ public final class Witnesses implements AutoCloseable {
     environment.after(timeouts.heartbeat(), this::watch);
     LocalClock.State now = anchored.now();
     boolean isAgreed = now.monotonic() - agreedAt <= limits.period() + limits.drift();
-    boolean isDue = !isAgreed && now.monotonic() >= roundIsLateAt;
-    if (now.isAnchored() && (isDue || hasHeardALaterClock())) {
+    if (now.isAnchored() && (!isAgreed || hasHeardALaterClock())) {
       environment.start("compare-clocks", this::begin);
     }
     hostStop.refresh();
@@ -264,7 +261,6 @@ public final class Witnesses implements AutoCloseable {
       latest = round;
     }
     long began = environment.nanos();
-    roundIsLateAt = monotonicMicros() + calls.patience().toNanos() / 1_000;
     long wallLead = wallLead();
     ask()
         .thenAccept(

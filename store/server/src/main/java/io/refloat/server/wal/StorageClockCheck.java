@@ -2,7 +2,6 @@ package io.refloat.server.wal;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
-import io.refloat.environment.UsualDelay;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.server.lifecycle.SharedRounds;
 import io.refloat.server.lifecycle.TimeChecks;
@@ -28,7 +27,6 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
   private final Timeouts timeouts;
   private final Environment environment;
   private final SharedRounds rounds;
-  private final UsualDelay firstAnswers;
   private final AtomicBoolean watching = new AtomicBoolean();
   private volatile @Nullable Round latest;
 
@@ -49,7 +47,6 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
     this.machine = machine;
     this.agrees = agrees;
     this.timeouts = timeouts;
-    this.firstAnswers = new UsualDelay(timeouts.late().dividedBy(2));
     this.environment = environment;
     this.rounds = new SharedRounds(this::ask, afterTurn, log.beat()::runInTimeForNext);
   }
@@ -127,7 +124,7 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
     }
 
     void look() {
-      Duration waited = environment.since(beganNanos).minus(firstAnswers.times(3));
+      Duration waited = environment.since(beganNanos);
       if (waited.compareTo(timeouts.lag()) >= 0) {
         result.complete(false);
       } else if (waited.compareTo(timeouts.lagCheck().dividedBy(2)) >= 0) {
@@ -146,9 +143,6 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
     }
 
     private void hear(NodeClock clock, @Nullable ClockReading reading) {
-      if (reading != null && unanswered.get() == clocks.size()) {
-        firstAnswers.record(environment.since(beganNanos));
-      }
       if (reading != null && agrees.test(reading)) {
         anyAgrees = true;
         if (!clock.rack().equals(rack) && !result.isDone()) {
