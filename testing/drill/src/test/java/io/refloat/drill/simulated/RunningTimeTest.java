@@ -59,7 +59,7 @@ class RunningTimeTest {
           cluster.machines.all.forEach(Machine::killCoordinator);
           cluster.machines.faultsOfStorage =
               Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
-          cluster.sleep(ofSeconds(120));
+          cluster.sleep(ofMinutes(2));
           cluster.restartAfter(ofSeconds(1));
 
           assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
