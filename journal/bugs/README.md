@@ -376,6 +376,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
+| none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
+| none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
 | SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
 | PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |

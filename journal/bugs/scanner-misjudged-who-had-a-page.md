@@ -1,6 +1,6 @@
 # A scanner misjudged whether its caller had a page
 
-Id: CN4. Status: fixed, but for waits that the scanner cannot see.
+Id: CN4. Status: fixed, but for one case that no scanner can see.
 
 Found by: an independent test of clients at `3267f43f`, which tried to break the fixes of CL2 and CL3 on real processes.
 
@@ -20,18 +20,32 @@ After one timed wait, a scan by `nextPageAsync` ended normally with 40,000 of 50
 
 A stage is claimed again when a later one is made from it, so the first needs no excuse. One that is not done is excused only for another thread than the one that gave it up. Both ways now end in `ABORTED`. An offer that is replaced is cancelled, so no stage gets its rows as well.
 
-## What is open
+In the third way the call completed, and nobody touched its future. The scanner sees just the same when a caller has the page and asks for the next before it looks at the rows, which the manual allows.
+So it does not decide at that moment. **Rows leave the scanner when somebody looks at them**, or gets them from a wait on the page's future. The first look at a page also takes the rows of all earlier ones that are unread.
+A caller who has lost a page finds its rows at the front of the next. One who has kept it looks at it first, and finds them there. A page that has lost its rows fails with `ABORTED`, so none come twice.
 
-In the third way the call completed, and nobody touched its future. The scanner sees just the same when a caller has the page and asks for the next before it looks at the rows, which the manual allows. A slow stage whose retry comes from yet another thread is like that too.
+That also cured a repeat, which we found by reading: a stage that asked for the next page before it looked at its own got the same page again, if another thread's wait for the stage had timed out.
 
-- *Offer an unclaimed page again.* This was written, and taken out before it ran: the second kind of caller would get a page twice.
-- *Put unread rows at the front of the next page when that is first read.* It is right for callers who read pages in order, and gives others an error out of `List.size`. It was not built.
-- *Have the caller pass a position.* That is the true cure, but a new call does not help programs that use the old one.
+| option | verdict |
+|---|---|
+| Offer an unread page again | A caller who asks before it looks gets a page twice |
+| Give each page, at its first look, the oldest unread rows only | Pages that are looked at out of order are silently swapped |
+| Count a page as taken once any stage has run | A stage such as `whenComplete` only passes the rows on |
+| Drop the record of waits that timed out, and keep only the new rule | Each retry would need a new fetch, so a caller with a short wait would never get a page |
+| Have the caller pass a position | It helps no program that uses this call. A new scan from the last kept key does that already |
+
+## Why no rule covers every program
+
+Take `other.thenCompose(_ -> scanner.nextPageAsync().thenApply(convert)).get(time)` in a loop. In one run the wait returns just after `convert` has read the rows, and the loop keeps its result. In another it times out just before.
+A wait that times out leaves no mark on `other`'s future, and calls nothing of ours. So in both runs the scanner sees one stage made, the rows read once, and the next call. The first run needs the next page, and the second the same one.
+A scanner that refused would refuse the first, which is plain use. Such a caller must wait for the same future again, as with any iterator whose result it has thrown away.
 
 ## Tests
 
-`ScannerTest.aPageThatOnlyASideStageHasReadIsNotSkipped` and `norIsOneWhoseStageIsStillAtWork` were seen to fail without the fix. The third way is marked there as a known bug.
+In `ScannerTest`, `aPageThatOnlyASideStageHasReadIsNotSkipped`, `norIsOneWhoseStageIsStillAtWork`, `aPageThatWasOnlyPassedToAFutureOfTheCallersOwnComesAgain`, `rowsThatNobodyLookedAtLeadTheNextPageAndLeaveTheirOwn`
+and `aStageMayAskForTheNextPageBeforeItLooksAtItsOwnWhileAnotherThreadPolls` were seen to fail without the fixes. The case above is marked there as a known bug.
 
 ## Cost
 
-Those two kinds of caller get an error where they got a short scan.
+Callers of the first two kinds get an error where they got a short scan. So does one that takes pages by callbacks and first looks at them out of order, which used to work.
+The scanner keeps every page that was asked for and not looked at, until a later one is.

@@ -3,6 +3,7 @@ package io.refloat.client;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class CallbackThreads implements Executor {
   private static final String THREAD_NAME = "refloat-callbacks";
   private static final Duration LONGEST_WAIT = Duration.ofMillis(5);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(1);
 
   /** Java 17 has no cheap threads, so one is kept between bursts. */
   private static final Duration KEPT_IDLE = Duration.ofSeconds(1);
@@ -41,7 +43,9 @@ final class CallbackThreads implements Executor {
   private final AtomicLong finished = new AtomicLong();
   private final AtomicInteger threadsYetToBegin = new AtomicInteger();
   private final Queue<Runnable> dueAtClose = new ConcurrentLinkedQueue<>();
-  private volatile boolean isClosing;
+  private final AtomicInteger closers = new AtomicInteger();
+  private final AtomicBoolean hasBegunToClose = new AtomicBoolean();
+  private volatile boolean hasClosed;
 
   CallbackThreads(Environment environment) {
     this.environment = environment;
@@ -52,7 +56,7 @@ final class CallbackThreads implements Executor {
   @Override
   public void execute(Runnable work) {
     tasks.add(new Task(work, environment.nanos()));
-    if (isClosing) {
+    if (closers.get() > 0) {
       dueAtClose.add(work);
     }
     news.raise();
@@ -64,22 +68,39 @@ final class CallbackThreads implements Executor {
 
   /**
    * What {@code closing} completes is complete when this returns, since the process may then end.
-   * Its callbacks may still be running, as they may wait for anything.
+   * Its callbacks may still be running, as they may wait for anything. Of several callers only the
+   * first runs it, and all wait.
    */
   void awaitCompletionsOf(Runnable closing) {
-    isClosing = true;
+    closers.incrementAndGet();
     tasks.forEach(task -> dueAtClose.add(task.work));
-    closing.run();
-    isClosing = false;
     try {
-      for (Runnable work = dueAtClose.poll(); work != null; work = dueAtClose.poll()) {
+      closeOnce(closing);
+      for (Iterator<Runnable> due = dueAtClose.iterator(); due.hasNext(); ) {
+        Runnable work = due.next();
         // Whoever waits on the future itself is woken only after its later callbacks have run.
         while (work instanceof Completion it && !it.future.isDone()) {
-          environment.sleep(Duration.ofMillis(1));
+          environment.sleep(LOOK_EVERY);
         }
+        due.remove();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      closers.decrementAndGet();
+    }
+  }
+
+  private void closeOnce(Runnable closing) throws InterruptedException {
+    if (hasBegunToClose.compareAndSet(false, true)) {
+      try {
+        closing.run();
+      } finally {
+        hasClosed = true;
+      }
+    }
+    while (!hasClosed) {
+      environment.sleep(LOOK_EVERY);
     }
   }
 

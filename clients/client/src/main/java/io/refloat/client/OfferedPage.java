@@ -2,6 +2,7 @@ package io.refloat.client;
 
 import io.refloat.environment.Callbacks;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
@@ -15,56 +16,122 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a scan's page to its caller, and sees whether it arrived. A future that has completed does
- * not show that, since its caller may have stopped waiting for it, or for a later stage.
+ * not show that, since its caller may have stopped waiting. So the rows leave the scanner only when
+ * somebody looks at them, or gets them from a wait. Until then a later page can take them over.
  */
 final class OfferedPage {
   /** Whether the caller has the rows. */
-  enum Fate {
+  private enum Fate {
     TAKEN,
     NOT_TAKEN,
+    /** They go to whoever first looks at this page or a later one. */
+    UNREAD,
     /** A later stage has read them, and its result was given up. */
     UNKNOWN
   }
 
+  /** The pages that one scanner has passed, and nobody has looked at. Their lock as well. */
+  static final class Unread {
+    private final List<OfferedPage> oldestFirst = new ArrayList<>();
+
+    /** Takes all of their rows, and puts them before those of the next page. */
+    synchronized List<Row> takeWith(List<Row> next) {
+      return take(oldestFirst.size(), next);
+    }
+
+    /** Changes nothing if a page cannot be decoded. */
+    private List<Row> take(int pages, List<Row> next) {
+      if (pages == 0) {
+        return next;
+      }
+      List<OfferedPage> earlier = oldestFirst.subList(0, pages);
+      var rows = new ArrayList<Row>();
+      earlier.forEach(it -> rows.addAll(it.page.join()));
+      rows.addAll(next);
+      earlier.forEach(it -> it.isWithdrawn = true);
+      earlier.clear();
+      return rows;
+    }
+  }
+
+  private final CompletableFuture<List<Row>> page;
+  private final Unread unread;
   private final Stage<List<Row>> first = new Stage<>();
 
   /** Each with the thread that gave it up. */
   private final Map<Stage<?>, Thread> givenUp = new ConcurrentHashMap<>();
 
-  private volatile boolean wasRead;
+  // Changed under the lock of unread.
+  private volatile @Nullable List<Row> taken;
+  private boolean isWithdrawn;
 
-  OfferedPage(CompletableFuture<List<Row>> page, Executor callbacks) {
+  OfferedPage(CompletableFuture<List<Row>> page, Unread unread, Executor callbacks) {
+    this.page = page;
+    this.unread = unread;
     Callbacks.whenDone(
-        RefloatException.translating(page, Rows::new, false, callbacks), first::deliver);
+        RefloatException.translating(page, rows -> new Rows(), false, callbacks), first::deliver);
   }
 
   CompletableFuture<List<Row>> future() {
     return first;
   }
 
-  Fate fate() {
-    if (!wasRead) {
-      return first.isDone() && givenUp.isEmpty() ? Fate.TAKEN : Fate.NOT_TAKEN;
-    }
-    // A stage that another thread only polls may be the very one that asks for the next page.
-    return givenUp.entrySet().stream()
-            .anyMatch(it -> it.getKey().isDone() || it.getValue().equals(Thread.currentThread()))
-        ? Fate.UNKNOWN
-        : Fate.TAKEN;
+  boolean isHandedOver() {
+    Fate fate = fate();
+    return fate == Fate.TAKEN || fate == Fate.UNREAD;
   }
 
-  /** So that no stage gets the rows of an offer that another has replaced. */
-  void withdraw() {
+  /** Makes way for the next offer, and says whether that must be of the same page. */
+  boolean mustBeRepeated() {
+    Fate fate;
+    synchronized (unread) {
+      fate = fate();
+      switch (fate) {
+        case TAKEN -> {}
+        case NOT_TAKEN -> isWithdrawn = true;
+        case UNREAD -> unread.oldestFirst.add(this);
+        case UNKNOWN ->
+            throw aborted(
+                "the scanner cannot tell whether its last page was kept: wait again for the stage that read it, or begin a new scan");
+      }
+    }
     first.cancel(false);
+    return fate == Fate.NOT_TAKEN;
+  }
+
+  private Fate fate() {
+    // A stage that another thread only polls may be the very one that asks for the next page.
+    boolean wasGivenUp =
+        givenUp.entrySet().stream()
+            .anyMatch(it -> it.getKey().isDone() || it.getValue().equals(Thread.currentThread()));
+    if (taken != null) {
+      return wasGivenUp ? Fate.UNKNOWN : Fate.TAKEN;
+    }
+    if (wasGivenUp || !first.isDone() || first.isOverruled) {
+      return Fate.NOT_TAKEN;
+    }
+    return page.isCompletedExceptionally() ? Fate.TAKEN : Fate.UNREAD;
+  }
+
+  /** Null if another page has them. */
+  private @Nullable List<Row> take() {
+    if (taken == null) {
+      synchronized (unread) {
+        if (taken == null && !isWithdrawn) {
+          int place = unread.oldestFirst.indexOf(this);
+          taken = unread.take(place < 0 ? unread.oldestFirst.size() : place, page.join());
+          unread.oldestFirst.remove(this);
+        }
+      }
+    }
+    return taken;
+  }
+
+  private static RefloatException aborted(String why) {
+    return new RefloatException(RefloatException.Code.ABORTED, RefloatException.Effect.NONE, why);
   }
 
   private final class Rows extends AbstractList<Row> implements RandomAccess {
-    private final List<Row> rows;
-
-    Rows(List<Row> rows) {
-      this.rows = rows;
-    }
-
     @Override
     public Row get(int index) {
       return read().get(index);
@@ -75,9 +142,14 @@ final class OfferedPage {
       return read().size();
     }
 
+    void keep() {
+      take();
+    }
+
     private List<Row> read() {
-      if (!wasRead) {
-        wasRead = true;
+      List<Row> rows = take();
+      if (rows == null) {
+        throw aborted("a later page has these rows: look at a scan's pages in their order");
       }
       return rows;
     }
@@ -157,6 +229,9 @@ final class OfferedPage {
 
     private T received(T value) {
       claim();
+      if (value instanceof Rows rows) {
+        rows.keep();
+      }
       return value;
     }
 

@@ -50,6 +50,7 @@ public final class Scanner implements Iterable<Row> {
   private final Scan scan;
   private final PieceListener pieceListener;
   private final BooleanSupplier callerHasLeft;
+  private final OfferedPage.Unread unread = new OfferedPage.Unread();
   private Queue<Row> fetched = new ArrayDeque<>();
 
   /** The start of what is left, or in a reversed scan its end; null at the end. */
@@ -96,13 +97,15 @@ public final class Scanner implements Iterable<Row> {
    * scanner cannot tell whether they were kept. It fails with {@code ABORTED} until such a wait
    * succeeds.
    *
-   * <p>It sees only waits on this future and on stages that were made from it. If you pass the
-   * future to another, as by {@code allOf} or from inside {@code thenCompose}, and a wait for that
-   * one times out, wait for it again.
+   * <p>Rows that nobody has looked at, or got from a wait on this future, lead the next page that
+   * is looked at. Their own page then fails with {@code ABORTED}, so look at pages in their order.
+   *
+   * <p>The scanner cannot see a wait on a future that was not made from this one, such as that of
+   * {@code allOf}. If it stands for a stage that reads the rows, and times out, wait for it again.
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
     try {
-      offer = new OfferedPage(nextPage(router.scansWithOneTimeout(table)), callbacks);
+      offer = new OfferedPage(nextPage(router.scansWithOneTimeout(table)), unread, callbacks);
       return offer.future();
     } catch (RefloatException e) {
       return CompletableFuture.failedFuture(e);
@@ -126,7 +129,7 @@ public final class Scanner implements Iterable<Row> {
     boolean isHandedOver =
         offer == null
             ? pending == null || pending.isCompletedExceptionally()
-            : offer.fate() == OfferedPage.Fate.TAKEN;
+            : offer.isHandedOver();
     return Optional.ofNullable(isHandedOver ? position : positionOfPending);
   }
 
@@ -139,17 +142,7 @@ public final class Scanner implements Iterable<Row> {
   /** The first rows that the reader does not have. Nobody else may complete the result. */
   CompletableFuture<List<Row>> nextPage(RowTransport.Scans scans) {
     if (offer != null) {
-      pending =
-          switch (offer.fate()) {
-            case TAKEN -> null;
-            case NOT_TAKEN -> pending;
-            case UNKNOWN ->
-                throw new RefloatException(
-                    RefloatException.Code.ABORTED,
-                    RefloatException.Effect.NONE,
-                    "the scanner cannot tell whether its last page was kept: wait again for the stage that read it, or begin a new scan");
-          };
-      offer.withdraw();
+      pending = offer.mustBeRepeated() ? pending : null;
       offer = null;
     }
     if (pending != null && !pending.isCompletedExceptionally()) {
@@ -170,7 +163,7 @@ public final class Scanner implements Iterable<Row> {
   private void fetchPage() {
     List<Row> rows =
         RefloatException.await(() -> nextPage(router.awaited().scansWithOneTimeout(table)), false);
-    fetched = new ArrayDeque<>(rows); // decodes them, which can fail
+    fetched = new ArrayDeque<>(unread.takeWith(rows)); // decodes them, which can fail
     pending = null;
     fetchAhead();
   }

@@ -19,6 +19,26 @@ class CallbackTest {
   private static final RowChange PUT = RowChange.of(ROW).put("f", "q", "v");
 
   @Test
+  void aSecondCloseWaitsForWhatTheFirstIsWaitingFor() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var node = simulation.driver();
+          var callbacks = new CallbackThreads(node);
+          var request = new CompletableFuture<Boolean>();
+          var slow =
+              new CallbackThreads.Completion(
+                  request, () -> node.after(Duration.ofSeconds(1), () -> request.complete(true)));
+          node.start("first", () -> callbacks.awaitCompletionsOf(() -> callbacks.execute(slow)));
+          node.sleep(Duration.ofMillis(10));
+
+          callbacks.awaitCompletionsOf(() -> {});
+
+          assertThat(request).isDone();
+        });
+  }
+
+  @Test
   void closingEndsEveryRequestAndWaitsForNoCallback() {
     Simulation.run(
         1,

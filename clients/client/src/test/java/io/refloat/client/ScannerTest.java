@@ -32,6 +32,35 @@ class ScannerTest {
       List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
 
   @Test
+  void twoFirstScansOfOnePinnedHandleKeepToTheSameFamilies() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var answers = new AtomicInteger();
+          var dropped = Refusal.newBuilder().setReason(Refusal.Reason.FAMILY_DROPPED);
+          // The family is dropped and made again after the first answer.
+          serverOfCells(cluster).onScan =
+              request -> {
+                long families = (answers.getAndIncrement() == 0 ? 1L : 2L) << Integer.SIZE;
+                return request.getFamilySet() == 0 || request.getFamilySet() == families
+                    ? page(request).toBuilder().setFamilySet(families).build()
+                    : ScanReply.newBuilder().setRefusal(dropped).build();
+              };
+          Table pinned = cluster.table().pinned();
+
+          var served =
+              Stream.generate(
+                      () ->
+                          pinned.scan(Scan.all()).nextPageAsync().handle((rows, _) -> rows != null))
+                  .limit(2)
+                  .toList();
+
+          assertThat(served).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
+        });
+  }
+
+  @Test
   void aPageThatOnlyASideStageHasReadIsNotSkipped() {
     withTable(
         table -> {
@@ -79,6 +108,47 @@ class ScannerTest {
 
   @Test
   @KnownBug(id = "CN4", failsWith = "but was: [\"b1\"")
+  void aPageThatAStageReadForAFutureOfTheCallersOwnComesAgain() {
+    afterGivingUpAPage(
+        scanner ->
+            CompletableFuture.completedFuture(1)
+                .thenCompose(_ -> scanner.nextPageAsync().thenApply(List::copyOf))
+                .completeExceptionally(new TimeoutException()));
+  }
+
+  @Test
+  void rowsThatNobodyLookedAtLeadTheNextPageAndLeaveTheirOwn() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var first = scanner.nextPageAsync();
+          CompletableFuture.allOf(first).join();
+          CompletableFuture.allOf(scanner.nextPageAsync()).join();
+
+          assertThat(scanner.nextPageAsync().join())
+              .flatMap(ScannerTest::namesOf)
+              .isEqualTo(CELLS.subList(0, 7));
+          assertThatThrownBy(first.join()::size).hasMessageContaining("a later page");
+        });
+  }
+
+  @Test
+  void aStageMayAskForTheNextPageBeforeItLooksAtItsOwnWhileAnotherThreadPolls() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var first = scanner.nextPageAsync();
+          var second = first.thenCompose(_ -> scanner.nextPageAsync());
+          assertThatThrownBy(() -> second.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          CompletableFuture.allOf(second).join();
+
+          assertThat(first.join()).flatMap(ScannerTest::namesOf).containsExactly("a1");
+          assertThat(second.join()).flatMap(ScannerTest::namesOf).containsExactly("b1");
+        });
+  }
+
+  @Test
   void aPageThatWasOnlyPassedToAFutureOfTheCallersOwnComesAgain() {
     afterGivingUpAPage(
         scanner ->

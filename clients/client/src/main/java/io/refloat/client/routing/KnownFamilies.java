@@ -29,6 +29,10 @@ record KnownFamilies(
     return table == other.table && FamilyTokens.isNewer(token, other.token);
   }
 
+  boolean hasLostAny() {
+    return dropped != null && dropped.getNamesCount() > 0;
+  }
+
   boolean hasAllOf(KnownFamilies earlier) {
     return ids.entrySet().containsAll(earlier.ids.entrySet());
   }

@@ -291,7 +291,11 @@ public final class Router implements AutoCloseable {
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
       attempt.lane().estimate.answered();
       loadOf(request).answered();
-      if (request.pin != null && !request.pin.accept(attempt, answer.reply())) {
+      if (request.pin != null && request.pin.isOvertaken(attempt, answer.reply())) {
+        if (attempt.counts()) {
+          retryInItsPlace(request, "the table's families have changed");
+        }
+      } else if (request.pin != null && !request.pin.accept(attempt, answer.reply())) {
         tableWasDropped(request);
       } else if (end(request)) {
         turns.afterwards(() -> request.result.complete(answer.reply()));

@@ -67,6 +67,19 @@ final class TablePin {
     }
   }
 
+  /**
+   * Whether a read that asked for the families has found others than the work has learned since. It
+   * must then be sent again with those.
+   */
+  boolean isOvertaken(Attempt attempt, Message answer) {
+    KnownFamilies known = families;
+    return attempt.familySet == 0
+        && !(answer instanceof Outcome)
+        && known.table() == attempt.tableId()
+        && known.token() != 0
+        && (known.token() != familySetIn(answer) || known.hasLostAny());
+  }
+
   /** Takes in an answer, unless it comes from another table than an earlier one did. */
   boolean accept(Attempt attempt, Message answer) {
     if (!isAnswered) {
