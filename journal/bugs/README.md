@@ -398,4 +398,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | open |
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
-| CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |
+| CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |

@@ -50,6 +50,10 @@ public final class LengthSpreader {
       return sound;
     }
 
+    void forgetSent() {
+      sent = LengthList.getDefaultInstance();
+    }
+
     private boolean isSame(LengthList lengths) {
       return lengths.toByteString().equals(sent.toByteString());
     }
@@ -83,6 +87,9 @@ public final class LengthSpreader {
         LengthList lengths = overdue.get();
         if (lengths.getSegmentsCount() > 0) {
           spread(lengths);
+        } else {
+          own.forgetSent();
+          others.forEach(Keeper::forgetSent);
         }
       }
     } catch (InterruptedException e) {

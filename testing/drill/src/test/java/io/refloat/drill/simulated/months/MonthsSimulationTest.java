@@ -3,13 +3,11 @@ package io.refloat.drill.simulated.months;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.DrillRun;
-import io.refloat.knownbug.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class MonthsSimulationTest {
   @Test
-  @KnownBug(id = "CH2", failsWith = "[lengths of copies in the heap]")
   void nothingKeepsGrowingInSixteenDays() {
     var observer =
         new DrillRun.Observer() {
@@ -21,10 +19,7 @@ class MonthsSimulationTest {
         };
     var run = new DrillRun(1, new DrillRun.Elsewhere(), observer);
 
-    var violations = run.judge(new MonthsSimulation(16)).violations();
-
-    assertThat(violations).allMatch(it -> it.contains("files.HeldCopy,"));
-    assertThat(violations).as("lengths of copies in the heap").isEmpty();
+    assertThat(run.judge(new MonthsSimulation(16)).violations()).isEmpty();
   }
 
   @Test
