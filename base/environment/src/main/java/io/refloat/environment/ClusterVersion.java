@@ -24,8 +24,11 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** docs/internals/formats.md lists what this adds. */
   public static final ClusterVersion V9 = new ClusterVersion(9);
 
+  /** docs/internals/formats.md lists what this adds. */
+  public static final ClusterVersion V10 = new ClusterVersion(10);
+
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = V9;
+  public static final ClusterVersion NEWEST = V10;
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;
