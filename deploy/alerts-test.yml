@@ -119,3 +119,19 @@ tests:
       - {series: 'refloat_node{instance="e",role="catalog"}', values: 1 stale}
     alert_rule_test:
       - {alertname: RefloatCatalogHasNoSpareMember, eval_time: 15m}
+  - name: repair that makes no copy pages, though files that lack one are being deleted
+    interval: 1m
+    input_series:
+      - {series: 'refloat_under_replicated_segments{instance="a"}', values: 5000-1x60}
+      - {series: 'refloat_repair_bytes_total{instance="a"}', values: 7x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RefloatUnderReplicated", alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: "{}", value: 1}]
+  - name: repair that gains pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'refloat_under_replicated_segments{instance="a"}', values: 5000-50x60}
+      - {series: 'refloat_repair_bytes_total{instance="a"}', values: 0+1000000x60}
+    alert_rule_test:
+      - {alertname: RefloatUnderReplicated, eval_time: 50m}

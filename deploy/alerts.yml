@@ -54,7 +54,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} files or parts of logs have no copy on a live node"}
       - alert: RefloatUnderReplicated
-        expr: (max(refloat_under_replicated_segments) or max(last_over_time(refloat_under_replicated_segments[5m]))) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
+        expr: (max(refloat_under_replicated_segments) or max(last_over_time(refloat_under_replicated_segments[5m]))) > 0 and (max(delta(refloat_under_replicated_segments[15m])) >= 0 or sum(increase(refloat_repair_bytes_total[15m])) == 0)
         for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} segments lack a copy, and repair is not gaining"}

@@ -399,3 +399,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | open |
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
+| CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
