@@ -400,3 +400,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
+| CN11 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
+| CN14 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
+| CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |

@@ -20,6 +20,8 @@ import io.refloat.protocol.admin.CheckRequest;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.GetTimeReply;
+import io.refloat.protocol.admin.GetTimeRequest;
 import io.refloat.protocol.admin.GetUpgradeStatusRequest;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.ListLossesRequest;
@@ -52,6 +54,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -64,6 +67,8 @@ import java.util.stream.Stream;
  */
 public final class Admin {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
+
+  private static final Duration ATTENDING_HOLD = Duration.ofSeconds(1);
   private static final Duration CALL_TIMEOUT = LONGEST_HOLD.multipliedBy(2);
   private static final int OPERATIONS_PER_PAGE = 2_000;
   private static final Status ABANDONED =
@@ -119,8 +124,23 @@ public final class Admin {
   }
 
   /**
-   * The same, but after {@code wait}, at most 5 s, it returns the operation as it stands. That then
-   * goes on, whoever leaves.
+   * The same, but its deadline counts from now however late it arrives, and it is cancelled about 5
+   * s after this process dies. It needs cluster version 10.
+   */
+  public Operation attend(OperationRequest request, CompletableFuture<?> left) {
+    long start = environment.nanos();
+    var asking = GetTimeRequest.getDefaultInstance();
+    GetTimeReply time =
+        RefloatException.await(
+            () -> unless(left, () -> call(AdminGrpc.getGetTimeMethod(), asking)), false);
+    long since = time.getMicros() - TimeUnit.MICROSECONDS.convert(environment.since(start));
+    return succeeded(
+        runWhile(request.attendedSince(since), left, id -> awaitEnd(id, ATTENDING_HOLD)));
+  }
+
+  /**
+   * Like {@link #run(OperationRequest, CompletableFuture)}, but after {@code wait}, at most 5 s, it
+   * returns the operation as it stands. That then goes on, whoever leaves.
    */
   public Operation start(OperationRequest request, CompletableFuture<?> left, Duration wait) {
     return succeeded(runWhile(request, left, id -> await(id, wait)));
@@ -178,9 +198,13 @@ public final class Admin {
    * says nothing of the operation, so its effect is unknown.
    */
   public Operation await(long id) {
+    return awaitEnd(id, LONGEST_HOLD);
+  }
+
+  private Operation awaitEnd(long id, Duration hold) {
     Operation operation;
     do {
-      operation = await(id, LONGEST_HOLD);
+      operation = await(id, hold);
     } while (!hasEnded(operation));
     return operation;
   }

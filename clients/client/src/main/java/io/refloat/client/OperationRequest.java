@@ -221,6 +221,11 @@ public final class OperationRequest {
         : withSource(source -> source.setMaxAgeMicros(micros));
   }
 
+  /** The same clone, but with no limits on versions. It needs cluster version 10. */
+  public OperationRequest keepingAllVersions() {
+    return withSource(source -> source.setKeepsAllVersions(true));
+  }
+
   /**
    * Copies a table, with every write acknowledged so far, to {@code s3://BUCKET/PREFIX} or to the
    * absolute path of a folder that every server and coordinator can reach.
@@ -234,6 +239,10 @@ public final class OperationRequest {
   public static OperationRequest restoreBackup(String name, String where, String table) {
     return new OperationRequest(
         on(table).setRestoreBackup(BackupCopy.newBuilder().setName(name).setWhere(where)));
+  }
+
+  OperationRequest attendedSince(long micros) {
+    return new OperationRequest(message.toBuilder().setAttendedSinceMicros(micros));
   }
 
   static OperationRequest stageFiles(String table) {

@@ -44,7 +44,8 @@ public final class BigtablePlugin implements GatewayPlugin {
     addData(calls, client, names, network.version(), environment);
     var tables = new TableAdminHandlers(client.admin(), names, network.version());
     addAdmin(calls, tables);
-    addBackups(calls, new BackupHandlers(client.admin(), tables, names, environment));
+    addBackups(
+        calls, new BackupHandlers(client.admin(), tables, names, network.version(), environment));
 
     var ready = new AtomicBoolean();
     var self = DescribeReply.newBuilder().setName(settings.name()).setRack(settings.rack()).build();

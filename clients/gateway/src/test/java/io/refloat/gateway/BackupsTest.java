@@ -89,6 +89,11 @@ class BackupsTest extends BigtableTestCase {
         .hasSize(3)
         .allMatch(it -> it.getGCRule().toProto().getSerializedSize() == 0);
     assertThat(read("a")).hasSize(1);
+    assertThat(cluster.direct.admin().operations(false))
+        .filteredOn(it -> it.getDescription().contains(name))
+        .last()
+        .as("the one operation of a restore, which a crash of the gateway cannot cut in two")
+        .matches(it -> it.getKind().equals("clone_table"));
   }
 
   @Test

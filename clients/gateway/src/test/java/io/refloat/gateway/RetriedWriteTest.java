@@ -37,6 +37,23 @@ class RetriedWriteTest extends BigtableTestCase {
     assertAppliedOnce(request(atServersTime("old")));
   }
 
+  @Test
+  void aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen() {
+    var _ = first.mutateRow(withToken("token-one", atServersTime("old"), Instant.now()));
+    String clone = name + "-clone";
+    cluster.direct.admin().run(OperationRequest.createSnapshot(name, clone));
+    cluster.direct.admin().run(OperationRequest.cloneTable(clone, clone));
+
+    var _ =
+        again.mutateRow(
+            withToken("token-one", atServersTime("new"), Instant.now()).toBuilder()
+                .setTableName(GatewayCluster.resource(clone))
+                .build());
+
+    assertThat(cluster.direct.table(clone).get("r").orElseThrow().cells().getFirst().value())
+        .isEqualTo(bytes("new"));
+  }
+
   private void assertAppliedOnce(MutateRowRequest put) {
     var _ = first.mutateRow(put);
     write("r", atServersTime("new"));

@@ -260,6 +260,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
     add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
+    add(routes, AdminGrpc.getGetTimeMethod(), (to, _) -> to.admin.getTime());
     add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
     add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
     add(routes, AdminGrpc.getGetUpgradeStatusMethod(), (to, _) -> to.versions.take());

@@ -24,6 +24,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/WatchMap", READ_ONLY),
           entry("refloat.admin.Admin/WatchMaps", READ_ONLY),
           entry("refloat.admin.Admin/CheckReceipts", READ_ONLY),
+          entry("refloat.admin.Admin/GetTime", ADMIN),
           entry("refloat.admin.Admin/Submit", ADMIN),
           entry("refloat.admin.Admin/Cancel", ADMIN),
           entry("refloat.admin.Admin/Check", ADMIN),

@@ -32,7 +32,9 @@ import io.refloat.client.Admin;
 import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.calls.ResourceNames.BackupName;
@@ -72,11 +74,17 @@ public final class BackupHandlers {
 
   private final Admin admin;
   private final TableAdminHandlers tables;
+  private final VersionGate version;
   private final ResourceNames names;
   private final Environment environment;
 
   public BackupHandlers(
-      Admin admin, TableAdminHandlers tables, ResourceNames names, Environment environment) {
+      Admin admin,
+      TableAdminHandlers tables,
+      ResourceNames names,
+      VersionGate version,
+      Environment environment) {
+    this.version = version;
     this.admin = admin;
     this.tables = tables;
     this.names = names;
@@ -195,16 +203,13 @@ public final class BackupHandlers {
     String table = names.table(resource);
     BackupName name = names.backup(request.getBackup());
     Backup source = lookUp(name);
+    OperationRequest clone =
+        OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO);
+    // In Bigtable a restored table inherits no rule for garbage.
     long id =
-        tables.run(OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO), call);
-    try {
-      keepAllVersions(table, call);
-    } catch (RefloatException e) {
-      // Most other codes would say that nothing was done.
-      throw failure(
-          Status.UNKNOWN,
-          "the table is restored, but may have its limits on versions: " + e.getMessage());
-    }
+        version.allows(ClusterVersion.V10)
+            ? tables.run(clone.keepingAllVersions(), call)
+            : cloneAndThenAlter(clone, table, call);
     var origin =
         BackupInfo.newBuilder()
             .setBackup(source.getName())
@@ -225,7 +230,19 @@ public final class BackupHandlers {
     return done(resource, id, metadata.build(), made.build());
   }
 
-  /** In Bigtable a restored table inherits no rule for garbage. */
+  private long cloneAndThenAlter(OperationRequest clone, String table, GatewayCall call) {
+    long id = tables.run(clone, call);
+    try {
+      keepAllVersions(table, call);
+    } catch (RefloatException e) {
+      // Most other codes would say that nothing was done.
+      throw failure(
+          Status.UNKNOWN,
+          "the table is restored, but may have its limits on versions: " + e.getMessage());
+    }
+    return id;
+  }
+
   private void keepAllVersions(String table, GatewayCall call) {
     List<FamilyChange> lifted =
         tables.inTurn(call, () -> admin.table(table)).families().stream()

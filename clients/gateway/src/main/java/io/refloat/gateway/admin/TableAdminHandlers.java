@@ -178,8 +178,12 @@ public final class TableAdminHandlers {
                 left ->
                     Duration.ofMillis(Math.clamp(left.toMillis(), 1, LONGEST_DEADLINE.toMillis())))
             .map(operation::withDeadline)
-            .orElse(operation);
-    return admin.run(timed.withSubmitter(submitterOf(call)), call.end()).getId();
+            .orElse(operation)
+            .withSubmitter(submitterOf(call));
+    return (version.allows(ClusterVersion.V10)
+            ? admin.attend(timed, call.end())
+            : admin.run(timed, call.end()))
+        .getId();
   }
 
   /**

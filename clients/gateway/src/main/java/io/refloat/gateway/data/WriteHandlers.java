@@ -61,7 +61,7 @@ public final class WriteHandlers {
         RowMutations.atLeastOne(
             request.getRowKey(),
             request.getMutationsList(),
-            tokenOf(request.getIdempotency()),
+            tokenOf(request.getIdempotency(), table),
             call),
         call);
     return MutateRowResponse.getDefaultInstance();
@@ -75,7 +75,7 @@ public final class WriteHandlers {
     }
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
-      var bulk = new BulkWrite(request.getEntriesList(), this::tokenOf, call);
+      var bulk = new BulkWrite(request.getEntriesList(), it -> tokenOf(it, table), call);
       call.beginChange();
       bulk.apply(table, mutations -> apply(table, mutations, call), environment);
       bulk.sendOutcomes(out);
@@ -127,8 +127,8 @@ public final class WriteHandlers {
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
-  private Optional<IdempotencyToken> tokenOf(Idempotency given) {
-    return IdempotencyToken.of(given, version, environment);
+  private Optional<IdempotencyToken> tokenOf(Idempotency given, Table table) {
+    return IdempotencyToken.of(given, table.name(), version, environment);
   }
 
   private static boolean matches(CompiledFilter predicate, Row row, GatewayCall call) {

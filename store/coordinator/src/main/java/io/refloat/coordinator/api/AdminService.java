@@ -27,6 +27,7 @@ import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.GetTimeReply;
 import io.refloat.protocol.admin.ListOperationsReply;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListShardSizesReply;
@@ -39,6 +40,7 @@ import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,7 @@ public final class AdminService {
 
   private final Semaphore heldCalls = new Semaphore(MOST_HELD_CALLS);
   private final Listings listings;
+  private final Attendance attendance;
   private final Engine<ClusterState, ClusterChange, Effect> engine;
   private final SharedStorage storage;
   private final ReportedLoads loads;
@@ -93,6 +96,7 @@ public final class AdminService {
     this.storage = storage;
     this.engine = engine;
     listings = new Listings(engine);
+    attendance = new Attendance(engine);
   }
 
   /** Room is judged by what came before, so that the largest operation can always have its turn. */
@@ -153,11 +157,18 @@ public final class AdminService {
                           mostLiveBytes);
                       Optional<Refusal> refusal = storable.refusalOnArrival(transaction);
                       refusal.ifPresent(it -> requireRoomFor(it, transaction));
+                      Duration left = deadline.minus(timeUnderWay(request, transaction));
                       ProcedureId id =
                           transaction.submit(
-                              storable, token, deadline, dueMicros(request, transaction));
+                              storable, token, left, dueMicros(request, left, transaction));
                       transaction.attribute(id, submitter);
-                      refusal.ifPresent(it -> transaction.cancel(id, it.asReason()));
+                      if (refusal.isPresent()) {
+                        transaction.cancel(id, refusal.get().asReason());
+                      } else if (left.isZero()) {
+                        transaction.cancel(id, "its deadline passed while it was on its way");
+                      } else if (request.getAttendedSinceMicros() != 0) {
+                        attendance.require(id);
+                      }
                       return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
@@ -176,7 +187,7 @@ public final class AdminService {
    * the caller has set, and towards the usual one of an operation that may delete those writes. It
    * does not shorten a hold.
    */
-  private static long dueMicros(SubmitRequest request, View<ClusterState> view) {
+  private static long dueMicros(SubmitRequest request, Duration left, View<ClusterState> view) {
     boolean mayDelete =
         request.hasDropTable()
             || request.hasDeleteRows()
@@ -187,8 +198,23 @@ public final class AdminService {
         || (request.getDeadlineMillis() == 0 && !mayDelete)) {
       return 0;
     }
-    long now = view.timeOfDay().orElse(Math.max(view.wallMicros(), view.state().time().micros()));
-    return now + TimeUnit.MICROSECONDS.convert(OperationParser.deadline(request));
+    return microsIn(view) + TimeUnit.MICROSECONDS.convert(left);
+  }
+
+  /** At most its deadline. */
+  private static Duration timeUnderWay(SubmitRequest request, View<ClusterState> view) {
+    long since = request.getAttendedSinceMicros();
+    long most = TimeUnit.MICROSECONDS.convert(OperationParser.deadline(request));
+    return Duration.of(
+        since <= 0 ? 0 : Math.clamp(microsIn(view) - since, 0, most), ChronoUnit.MICROS);
+  }
+
+  private static long microsIn(View<ClusterState> view) {
+    return view.timeOfDay().orElse(Math.max(view.wallMicros(), view.state().time().micros()));
+  }
+
+  public CompletableFuture<GetTimeReply> getTime() {
+    return engine.transact(view -> GetTimeReply.newBuilder().setMicros(microsIn(view)).build());
   }
 
   /**
@@ -216,6 +242,7 @@ public final class AdminService {
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
     var id = new ProcedureId(request.getId());
+    attendance.noteAskedAbout(id);
     if (!heldCalls.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new OverloadedException(MOST_HELD_CALLS + " callers wait for operations already"));

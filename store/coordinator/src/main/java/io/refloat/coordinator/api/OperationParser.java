@@ -104,7 +104,7 @@ final class OperationParser {
       case RESTORE_SNAPSHOT ->
           ReplaceRows.restore(
               name("snapshot", request.getRestoreSnapshot().getName()),
-              options(request.getRestoreSnapshot()),
+              restoreOptions(request.getRestoreSnapshot()),
               !request.getPurge());
       case DELETE_ROWS ->
           ReplaceRows.delete(
@@ -154,6 +154,11 @@ final class OperationParser {
             + UndoNames.PREFIX
             + "' are for the snapshots that operations leave");
     return name("snapshot", name);
+  }
+
+  private static CloneOptions restoreOptions(SnapshotSource source) {
+    require(!source.getKeepsAllVersions(), "only a clone can lift the limits on versions");
+    return options(source);
   }
 
   private static CloneOptions options(SnapshotSource source) {
@@ -248,7 +253,12 @@ final class OperationParser {
     require(
         length >= 1 && length <= MAX_TOKEN_LENGTH,
         "a token has from 1 to " + MAX_TOKEN_LENGTH + " characters");
-    var asked = request.toBuilder().clearToken().clearDeadlineMillis().clearClaimedSubmitter();
+    var asked =
+        request.toBuilder()
+            .clearToken()
+            .clearDeadlineMillis()
+            .clearAttendedSinceMicros()
+            .clearClaimedSubmitter();
     return Token.of(request.getToken(), asked.build().toByteArray());
   }
 

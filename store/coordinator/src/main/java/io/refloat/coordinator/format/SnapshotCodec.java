@@ -87,8 +87,9 @@ public final class SnapshotCodec {
       case ClusterChange.SnapshotKept(_, long micros) -> stored.setExpiresMicros(micros);
       case ClusterChange.SnapshotSpared _ -> stored.setSpared(true);
       case ClusterChange.SnapshotDeleted _ -> stored.setDeleted(true);
-      case ClusterChange.SnapshotCloned(_, var table, var age) ->
-          age.ifPresent(stored.getClonedBuilder().setTable(table)::setMaxAgeMicros);
+      case ClusterChange.SnapshotCloned(_, var table, var age, boolean all) ->
+          age.ifPresent(
+              stored.getClonedBuilder().setTable(table).setKeepsAllVersions(all)::setMaxAgeMicros);
       case ClusterChange.SnapshotRestored(_, var age) ->
           age.ifPresent(stored.getRestoredBuilder()::setMaxAgeMicros);
     }
@@ -168,7 +169,10 @@ public final class SnapshotCodec {
       case DELETED -> new ClusterChange.SnapshotDeleted(name);
       case CLONED ->
           new ClusterChange.SnapshotCloned(
-              name, stored.getCloned().getTable(), age(stored.getCloned()));
+              name,
+              stored.getCloned().getTable(),
+              age(stored.getCloned()),
+              stored.getCloned().getKeepsAllVersions());
       case RESTORED -> new ClusterChange.SnapshotRestored(name, age(stored.getRestored()));
       case KIND_NOT_SET -> throw StateDecoder.unknown("change of a snapshot", 0);
     };

@@ -62,7 +62,11 @@ final class SnapshotOperationCodec {
       String table, String snapshot, CloneOptions options) {
     var stored = StoredSnapshotOperation.newBuilder().setTable(table);
     var source =
-        stored.getSourceBuilder().setName(snapshot).setAcceptsDamage(options.acceptsDamage());
+        stored
+            .getSourceBuilder()
+            .setName(snapshot)
+            .setAcceptsDamage(options.acceptsDamage())
+            .setKeepsAllVersions(options.keepsAllVersions());
     options.maxAgeMicros().ifPresent(source::setMaxAgeMicros);
     return stored;
   }

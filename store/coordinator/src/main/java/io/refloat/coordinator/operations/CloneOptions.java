@@ -2,6 +2,7 @@ package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.SnapshotSource;
 import java.util.Optional;
 
@@ -10,19 +11,28 @@ import java.util.Optional;
  *
  * @param maxAgeMicros replaces each shorter limit on age, as of the snapshot; 0 is for ever
  * @param acceptsDamage takes what is left of a snapshot that has lost files
+ * @param keepsAllVersions lifts each limit on versions; only for a clone
  */
-public record CloneOptions(Optional<Long> maxAgeMicros, boolean acceptsDamage) {
-  public static final CloneOptions NONE = new CloneOptions(Optional.empty(), false);
+public record CloneOptions(
+    Optional<Long> maxAgeMicros, boolean acceptsDamage, boolean keepsAllVersions) {
+  public static final CloneOptions NONE = new CloneOptions(Optional.empty(), false, false);
 
   public static CloneOptions of(SnapshotSource source) {
     return new CloneOptions(
         source.hasMaxAgeMicros() ? Optional.of(source.getMaxAgeMicros()) : Optional.empty(),
-        source.getAcceptsDamage());
+        source.getAcceptsDamage(),
+        source.getKeepsAllVersions());
   }
 
   /** Why no table can be made of that snapshot, if so. */
   Optional<Refusal> refusal(ClusterState state, String snapshot) {
     return Refusal.unlessSnapshotExists(state, snapshot)
+        .or(
+            () ->
+                Refusal.when(
+                    keepsAllVersions && ClusterVersion.V10.isAfter(state.version().active()),
+                    Refusal.Kind.INVALID,
+                    "a clone without limits on versions needs cluster version 10"))
         .or(() -> state.snapshots().named(snapshot).flatMap(it -> refusal(state, it)));
   }
 

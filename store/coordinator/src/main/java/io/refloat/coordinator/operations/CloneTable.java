@@ -56,7 +56,8 @@ public record CloneTable(String snapshot, String table, CloneOptions options)
   /** Its locks do not keep other tables from taking the room that the check saw. */
   private Next add(Step<ClusterState, ClusterChange, Effect> step) {
     var cloned =
-        new ClusterChange.SnapshotCloned(sourceIn(step.state()), table, options.maxAgeMicros());
+        new ClusterChange.SnapshotCloned(
+            sourceIn(step.state()), table, options.maxAgeMicros(), options.keepsAllVersions());
     return check(step.change(cloned));
   }
 

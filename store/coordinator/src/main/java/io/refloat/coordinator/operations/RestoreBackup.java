@@ -45,7 +45,8 @@ public record RestoreBackup(TransferOrder order, Optional<Long> maxAgeMicros, in
   }
 
   private CloneTable cloning() {
-    return new CloneTable(order.snapshot(), order.table(), new CloneOptions(maxAgeMicros, false));
+    return new CloneTable(
+        order.snapshot(), order.table(), new CloneOptions(maxAgeMicros, false, false));
   }
 
   private TransferSteps steps() {

@@ -142,7 +142,8 @@ public sealed interface ClusterChange {
   record SnapshotDeleted(String snapshot) implements OfSnapshot {}
 
   /** Like {@link TableAdded}, but with the snapshot's families, and a shard for each part. */
-  record SnapshotCloned(String snapshot, String table, Optional<Long> maxAgeMicros)
+  record SnapshotCloned(
+      String snapshot, String table, Optional<Long> maxAgeMicros, boolean keepsAllVersions)
       implements OfSnapshot {}
 
   /**

@@ -22,8 +22,8 @@ record SnapshotChanges(ClusterState state) {
           all.put(all.get(name).expiringAt(micros));
       case ClusterChange.SnapshotSpared(var name) -> spare(all.get(name));
       case ClusterChange.SnapshotDeleted(var name) -> delete(all.get(name));
-      case ClusterChange.SnapshotCloned(var name, var table, var age) ->
-          addTable(all.get(name), table, age, TableState.Stage.CREATING);
+      case ClusterChange.SnapshotCloned(var name, var table, var age, boolean allVersions) ->
+          addTable(all.get(name), table, age, allVersions, TableState.Stage.CREATING);
       case ClusterChange.SnapshotRestored(var name, var age) -> restore(all.get(name), age);
     }
   }
@@ -80,7 +80,7 @@ record SnapshotChanges(ClusterState state) {
     state
         .tableNamed(snapshot.table())
         .ifPresent(old -> new TableChanges(state).apply(new ClusterChange.TableRemoved(old.id())));
-    addTable(snapshot, snapshot.table(), maxAgeMicros, TableState.Stage.SERVING);
+    addTable(snapshot, snapshot.table(), maxAgeMicros, false, TableState.Stage.SERVING);
   }
 
   /** The schema need not be spread: it differs only for closed shards, and each open brings it. */
@@ -103,8 +103,13 @@ record SnapshotChanges(ClusterState state) {
 
   /** The outer shards reach to the ends of the keys, even if the snapshot does not. */
   private void addTable(
-      Snapshot snapshot, String name, Optional<Long> maxAgeMicros, TableState.Stage stage) {
-    TableDescriptor schema = snapshot.head().schemaOf(state.nextTableId(), name, maxAgeMicros);
+      Snapshot snapshot,
+      String name,
+      Optional<Long> maxAgeMicros,
+      boolean allVersions,
+      TableState.Stage stage) {
+    TableDescriptor schema =
+        snapshot.head().schemaOf(state.nextTableId(), name, maxAgeMicros, allVersions);
     List<SnapshotPart> parts = snapshot.parts();
     var table =
         new TableState(new TableState.Head(schema, schema.version(), stage, 0, parts.size()));

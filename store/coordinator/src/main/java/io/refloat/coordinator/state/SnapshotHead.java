@@ -3,6 +3,7 @@ package io.refloat.coordinator.state;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +78,8 @@ public record SnapshotHead(
   /**
    * The schema of a table that is made of it. Shorter limits on age are raised to the given one.
    */
-  TableDescriptor schemaOf(TableId id, String table, Optional<Long> maxAgeMicros) {
+  TableDescriptor schemaOf(
+      TableId id, String table, Optional<Long> maxAgeMicros, boolean allVersions) {
     var same =
         new TableDescriptor(
             id,
@@ -87,15 +89,18 @@ public record SnapshotHead(
             schema.lastFamilyId(),
             schema.granularity(),
             schema.inherited());
-    return maxAgeMicros
-        .map(age -> same.altered(raisedTo(age), List.of()).spreadBy(takenAt))
-        .orElse(same);
-  }
-
-  private List<FamilyDescriptor> raisedTo(long age) {
-    return schema.families().stream()
-        .filter(it -> it.maxAgeMicros() != 0 && (age == 0 || it.maxAgeMicros() < age))
-        .map(it -> FamilyDescriptor.wanted(it.name(), it.maxVersions(), age))
-        .toList();
+    if (maxAgeMicros.isEmpty() && !allVersions) {
+      return same;
+    }
+    var raised = new ArrayList<FamilyDescriptor>();
+    for (FamilyDescriptor old : schema.families()) {
+      long oldAge = old.maxAgeMicros();
+      long age = maxAgeMicros.filter(it -> oldAge != 0 && (it == 0 || oldAge < it)).orElse(oldAge);
+      int versions = allVersions ? Integer.MAX_VALUE : old.maxVersions();
+      if (age != oldAge || versions != old.maxVersions()) {
+        raised.add(FamilyDescriptor.wanted(old.name(), versions, age));
+      }
+    }
+    return same.altered(raised, List.of()).spreadBy(takenAt);
   }
 }

@@ -34,7 +34,7 @@ class SnapshotImportTest {
     importPart(new RowKeyRange(MIDDLE, RowKey.UNBOUNDED));
     assertThat(state.nextEpoch().value()).isGreaterThan(500);
 
-    apply(new ClusterChange.SnapshotCloned("s", "u", Optional.empty()));
+    apply(new ClusterChange.SnapshotCloned("s", "u", Optional.empty(), false));
     apply(new ClusterChange.SnapshotDeleted("s"));
     TableState clone = state.tableNamed("u").orElseThrow();
     assertThat(clone.files().bytes()).isEqualTo(100);

@@ -41,7 +41,7 @@ public final class BackupManifestFuzz implements FuzzTarget {
             new ClusterChange.SnapshotBegun(restored.head().restoredAt(ClusterInstant.at(100))),
             new ClusterChange.SnapshotImported(
                 "s", restored.parts().stream().map(SnapshotCodec::decode).toList(), epoch),
-            new ClusterChange.SnapshotCloned("s", "t", Optional.of(0L)),
+            new ClusterChange.SnapshotCloned("s", "t", Optional.of(0L), false),
             new ClusterChange.SnapshotDeleted("s"))
         .forEach(it -> state.apply(codec.decode(ByteBuffer.wrap(codec.encode(it))), _ -> {}));
     assertThat(Invariants.violations(state.image())).isEmpty();

@@ -67,7 +67,7 @@ public final class ProcedureSnapshotFuzz implements FuzzTarget {
             new ClusterChange.VersionRecorded(new VersionRecord(ClusterVersion.NEWEST, true)),
             new ClusterChange.SnapshotBegun(SnapshotCodec.decode(head.build())),
             new ClusterChange.SnapshotImported("s", parts, new AssignmentEpoch(1)),
-            new ClusterChange.SnapshotCloned("s", "t", Optional.empty()))
+            new ClusterChange.SnapshotCloned("s", "t", Optional.empty(), false))
         .forEach(it -> ledger.change(it, _ -> {}));
     var snapshot = new ByteArrayOutputStream();
     EngineSnapshotFormat.write(ledger, snapshot);

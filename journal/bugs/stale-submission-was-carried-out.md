@@ -1,0 +1,29 @@
+# A drop through a gateway was begun after its call had ended
+
+Id: CN11. Status: fixed.
+
+Found by: an independent test of the clients at `2e3b458a`, on real processes.
+
+## What a user saw
+
+A `DropRowRange` ended `DEADLINE_EXCEEDED` while the coordinator was paused. It ran when that resumed, and deleted a row that had been acknowledged meanwhile. So did a drop that waited behind another operation while its gateway was killed.
+
+## Cause
+
+[The fix of GW1](gateway-drop-ran-after-its-deadline.md) sent a relative deadline, which began when the coordinator read it. Its cancellation needed both an id and a living gateway.
+
+## Fix
+
+A gateway's operation is *attended*. The gateway first asks the coordinator for its time, and dates the submission by that, less the round trip. The coordinator takes the time under way off the deadline. It also cancels the operation once nobody has asked about it at five looks, a second apart.
+
+We rejected the gateway's wall clock as the date, since it may be wrong. A cancellation by token would race with the stale submission.
+
+A caller whose connection breaks can still be overtaken within those 5 s, which is [N22](paused-gateway-sent-a-stale-write.md). Attendance is not stored, so after a takeover only the deadline and a living gateway's cancellation end the operation.
+
+## Tests
+
+`AttendedOperationsTest`. Two of its cases were seen to fail with the call that gateways made before.
+
+## Cost
+
+One more call for each change to a table, and one a second while it waits. A gateway that pauses for 5 s has its waiting operations rolled back. It needs cluster version 10.

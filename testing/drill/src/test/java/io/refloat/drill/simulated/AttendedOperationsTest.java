@@ -1,0 +1,95 @@
+package io.refloat.drill.simulated;
+
+import static io.refloat.client.OperationRequest.holdTable;
+import static io.refloat.client.OperationRequest.truncateTable;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A proxy's operation must not delete what is written after its caller has had an error. */
+class AttendedOperationsTest {
+  private static final RowChange PUT = RowChange.of("row").put("f", "q", "v");
+
+  @Test
+  void timeOnTheWayCountsTowardsTheDeadline() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          table.write(PUT);
+          var proxy = new Proxy(cluster);
+          cluster.node(PlainCluster.COORDINATOR.host()).pause();
+          proxy.truncateWithin(ofSeconds(1));
+          cluster.sleep(Duration.ofMillis(1_500));
+          table.write(PUT);
+
+          cluster.node(PlainCluster.COORDINATOR.host()).resume();
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(table.get("row").stream()).hasSize(1);
+          assertThat(proxy.failure.getNow(null)).hasMessageContaining("deadline");
+        });
+  }
+
+  @Test
+  void oneThatWaitsIsCancelledWhenItsProxyDies() {
+    assertCellsAfterAWait(true, 1);
+  }
+
+  @Test
+  void butNotWhileThatLives() {
+    assertCellsAfterAWait(false, 0);
+  }
+
+  private static void assertCellsAfterAWait(boolean proxyDies, int cells) {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          long hold = cluster.client.admin().submit(holdTable("t"));
+          var proxy = new Proxy(cluster);
+          proxy.truncateWithin(ofSeconds(600));
+          cluster.sleep(ofSeconds(20));
+          if (proxyDies) {
+            proxy.node.kill();
+          }
+          cluster.sleep(ofSeconds(6));
+          table.write(PUT);
+
+          cluster.client.admin().cancel(hold);
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(table.get("row").stream()).hasSize(cells);
+        });
+  }
+
+  private static final class Proxy {
+    final SimulatedNode node;
+    final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final RefloatClient client;
+
+    Proxy(PlainCluster cluster) {
+      node = cluster.simulation.node("gateway");
+      client =
+          RefloatClient.connect(
+              List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
+    }
+
+    void truncateWithin(Duration deadline) {
+      var request = truncateTable("t").withDeadline(deadline);
+      node.start(
+          "call",
+          () ->
+              failure.complete(
+                  catchThrowable(() -> client.admin().attend(request, new CompletableFuture<>()))));
+    }
+  }
+}
