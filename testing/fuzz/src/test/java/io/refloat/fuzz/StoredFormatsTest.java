@@ -11,20 +11,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               9, eeb46b63",
-    "LOG_ENTRY,          9, 8f0377ed",
-    "BLOCK,              9, ca66ba06",
-    "COLUMN_BLOCK,       9, c99480a8",
-    "SORTED_FILE,        9, 066fd1d9",
-    "SUMMARIZED_FILE,    9, d7a7b5d9",
-    "DEDUP_TABLE,        9, e8264628",
-    "MANIFEST,           9, 9c999c05",
-    "LOCATOR,            9, ec289680",
-    "FRAMES,             9, cdf6962c",
-    "CATALOG_COMMAND,    9, 29aabcaa",
-    "CATALOG_SNAPSHOT,   9, 24fbc74e",
-    "PROCEDURE_LOG,      9, cc690ecd",
-    "PROCEDURE_SNAPSHOT, 9, 63ba5b16",
+    "EDIT,               10, eeb46b63",
+    "LOG_ENTRY,          10, 8f0377ed",
+    "BLOCK,              10, ca66ba06",
+    "COLUMN_BLOCK,       10, c99480a8",
+    "SORTED_FILE,        10, 066fd1d9",
+    "SUMMARIZED_FILE,    10, d7a7b5d9",
+    "DEDUP_TABLE,        10, e8264628",
+    "MANIFEST,           10, 9c999c05",
+    "LOCATOR,            10, ec289680",
+    "FRAMES,             10, cdf6962c",
+    "CATALOG_COMMAND,    10, 29aabcaa",
+    "CATALOG_SNAPSHOT,   10, 24fbc74e",
+    "PROCEDURE_LOG,      10, cc690ecd",
+    "PROCEDURE_SNAPSHOT, 10, 4d2771cd",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
