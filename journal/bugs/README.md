@@ -376,6 +376,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
+| CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed |
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
 | none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
@@ -403,3 +404,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN11 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
 | CN14 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
+| CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |

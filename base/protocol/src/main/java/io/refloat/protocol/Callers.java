@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import java.util.function.BooleanSupplier;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -47,6 +48,16 @@ public final class Callers {
     Attributes connection = CONNECTION.get();
     Object address = connection == null ? null : connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
     return address == null ? new Object() : address;
+  }
+
+  /**
+   * Says on any thread whether the caller's connection keeps its {@link ReplyPace}. Only the real
+   * network tells: otherwise it does not.
+   */
+  public static BooleanSupplier keepsPace() {
+    Attributes connection = CONNECTION.get();
+    ReplyPace pace = connection == null ? null : connection.get(ReplyPace.OF_CONNECTION);
+    return () -> pace != null && pace.isKept();
   }
 
   /**

@@ -185,6 +185,7 @@ public final class GrpcNetwork implements Network, Network.Gradual {
 
   private static void prepareToServe(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
     TransferSigns.give(http2);
+    ReplyPace.watch(pipeline);
     CallFrames.serve(pipeline, http2);
   }
 

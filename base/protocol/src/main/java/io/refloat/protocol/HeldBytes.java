@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.collect.Comparators;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +13,11 @@ import java.util.Map;
  * have held theirs for longest are reset, since an honest caller's are gone in a moment.
  */
 class HeldBytes {
-  /** Far longer than any caller of ours waits for a message. */
+  /** For a message of no size. */
   static final Duration DEADLINE = Duration.ofSeconds(30);
+
+  /** A message earns a second for so much, so one that is arriving lasts while it gets on. */
+  private static final long BYTES_PER_SECOND = 32 << 10;
 
   private static final class Holding {
     final long sinceNanos;
@@ -21,6 +25,10 @@ class HeldBytes {
 
     Holding(long sinceNanos) {
       this.sinceNanos = sinceNanos;
+    }
+
+    Duration allowed() {
+      return Comparators.min(DEADLINE.plusSeconds(bytes / BYTES_PER_SECOND), Limits.LONGEST_TRANSFER);
     }
   }
 
@@ -76,14 +84,20 @@ class HeldBytes {
 
   private synchronized List<StreamGuard> takeDue() {
     List<StreamGuard> due = new ArrayList<>();
-    while (!oldestFirst.isEmpty()) {
-      Map.Entry<StreamGuard, Holding> oldest = oldestFirst.entrySet().iterator().next();
-      boolean late = environment.since(oldest.getValue().sinceNanos).compareTo(DEADLINE) > 0;
-      if (!late && (bytes <= limitBytes || oldestFirst.size() == 1)) {
+    for (Map.Entry<StreamGuard, Holding> each : oldestFirst.entrySet()) {
+      Duration age = environment.since(each.getValue().sinceNanos);
+      if (age.compareTo(DEADLINE) <= 0) {
         break;
       }
-      due.add(oldest.getKey());
-      remove(oldest.getKey());
+      if (age.compareTo(each.getValue().allowed()) > 0) {
+        due.add(each.getKey());
+      }
+    }
+    due.forEach(this::remove);
+    while (bytes > limitBytes && oldestFirst.size() > 1) {
+      StreamGuard oldest = oldestFirst.keySet().iterator().next();
+      due.add(oldest);
+      remove(oldest);
     }
     return due;
   }

@@ -23,6 +23,26 @@ class HeldBytesTest {
   private final Context call = stream.filterContext(Context.ROOT);
 
   @Test
+  void aLargeMessageLastsWhileItGetsOnButSheltersNoneThatDrips() {
+    var dripping = (StreamGuard) StreamGuard.factoryFor(new Routes(), List.of()).newServerStreamTracer("any/Method", new Metadata());
+    Context drippingCall = dripping.filterContext(Context.ROOT);
+    var roomy = new HeldBytes(20 << 20, "too slow", time);
+
+    for (int step = 0; step < 10; step++) {
+      roomy.add(stream, 1 << 20);
+      roomy.add(dripping, 1);
+      time.step();
+    }
+
+    assertThat(call.isCancelled()).isFalse();
+    assertThat(drippingCall.isCancelled()).isTrue();
+    while (time.nanos() <= Limits.LONGEST_TRANSFER.toNanos()) {
+      time.step();
+    }
+    assertThat(call.isCancelled()).isTrue();
+  }
+
+  @Test
   void aMessageThatDripsInIsResetSoonAfterTheDeadline() {
     for (int step = 0; step < 5; step++) {
       assertThat(call.isCancelled()).isFalse();

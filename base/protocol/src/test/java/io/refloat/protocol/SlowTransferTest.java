@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,22 @@ class SlowTransferTest {
     link.close();
     port.close();
     server.close();
+  }
+
+  @Test
+  void aHandlerLearnsThatItsCallerKeepsPace() {
+    var keepsPace = new CompletableFuture<BooleanSupplier>();
+    var routes = new Routes().add(DataGrpc.getScanMethod(), request -> {
+      keepsPace.complete(Callers.keepsPace());
+      return answer(request);
+    });
+    try (var other = server.listen(new Address("127.0.0.1", 0), routes)) {
+      var request = ScanRequest.newBuilder().setMaxRows(LARGE).build();
+
+      caller.transfer(other.address(), DataGrpc.getScanMethod(), request, PATIENCE).join();
+
+      assertThat(keepsPace.join().getAsBoolean()).isTrue();
+    }
   }
 
   @Test

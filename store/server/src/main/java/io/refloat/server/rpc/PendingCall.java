@@ -1,5 +1,7 @@
 package io.refloat.server.rpc;
 
+import java.util.function.BooleanSupplier;
+import io.refloat.protocol.ReplyPace;
 import io.grpc.Status;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
@@ -184,19 +186,22 @@ final class PendingCall<A, R> {
     }
   }
 
-  /** A slow link gets its time, unless that is at other callers' cost. */
+  /** A slow link gets its time, though at other callers' cost only while it keeps pace. */
   private void awaitReading(TrackedReply<R> reply, long bytes) {
     WaitingCallers.Call standing = terms.standing();
     var anySize = Deadline.after(environment, SlowCallerTimeout.USUAL);
+    var onPace = Deadline.after(environment, ReplyPace.timeFor(bytes));
+    BooleanSupplier isInTheWay =
+        () ->
+            anySize.hasPassed()
+                ? standing.isMemoryWantedByOthers() || standing.isRoomWanted()
+                : holdsMuch(bytes) && standing.isMemoryWantedByOthers();
     var unread =
         new SlowCallerTimeout(
             environment,
             standing.followsUnreadReply() ? AFTER_AN_UNREAD_REPLY : Limits.CALL_TIMEOUT,
             Limits.LONGEST_TRANSFER,
-            () ->
-                anySize.hasPassed()
-                    ? standing.isMemoryWantedByOthers() || standing.isRoomWanted()
-                    : holdsMuch(bytes) && standing.isMemoryWantedByOthers(),
+() -> (onPace.hasPassed() || !standing.keepsPace()) && isInTheWay.getAsBoolean(),
             () -> {
               standing.wasLeftUnread();
               reply.abandon();

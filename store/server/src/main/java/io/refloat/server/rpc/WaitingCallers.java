@@ -19,24 +19,27 @@ final class WaitingCallers {
   /**
    * @param connection equal for the calls of one caller
    * @param isRoomWanted whether other requests may be refused for the memory that this one holds
+   * @param keepsPace whether the caller is taking its replies steadily
    */
-  Call callOf(Object connection, BooleanSupplier isRoomWanted) {
-    return new Call(connection, isRoomWanted);
+  Call callOf(Object connection, BooleanSupplier isRoomWanted, BooleanSupplier keepsPace) {
+    return new Call(connection, isRoomWanted, keepsPace);
   }
 
   /** For a call whose request holds no memory. */
   Call callOf(Object connection) {
-    return callOf(connection, () -> false);
+    return callOf(connection, () -> false, () -> false);
   }
 
   /** One call's standing among the others. */
   final class Call {
     private final Object connection;
     private final BooleanSupplier isRoomWanted;
+    private final BooleanSupplier keepsPace;
     private volatile boolean hasWaited;
     private volatile boolean followsUnreadReply;
 
-    private Call(Object connection, BooleanSupplier isRoomWanted) {
+    private Call(Object connection, BooleanSupplier isRoomWanted, BooleanSupplier keepsPace) {
+this.keepsPace = keepsPace;
       this.isRoomWanted = isRoomWanted;
       this.connection = connection;
     }
@@ -50,6 +53,10 @@ final class WaitingCallers {
       if (hasWaited) {
         waiting.remove(this);
       }
+    }
+
+    boolean keepsPace() {
+      return keepsPace.getAsBoolean();
     }
 
     boolean isRoomWanted() {

@@ -23,6 +23,27 @@ class UnreadRepliesTest {
   private static final int ROW_BYTES = 10 << 20;
 
   @Test
+  void aReplyThatKeepsPaceHasItsTimeThoughAnotherCallerWaitsAndNoMore() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment server = simulation.driver();
+          var scheduler =
+              new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
+          var callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
+          var leaving = read(server, scheduler, callers.callOf("slow", () -> false, () -> true));
+          server.sleep(ofMillis(10));
+          var other = read(server, scheduler, callers.callOf("other"));
+
+          server.sleep(ofSeconds(40));
+          assertThat(leaving.sent()).isNotDone();
+
+          server.sleep(ofSeconds(3));
+          assertThat(other).isCompletedWithValue(List.of(true));
+        });
+  }
+
+  @Test
   void anUnreadReplyMakesWayForAnotherCaller() {
     anotherReadWaitsAtMost(ofSeconds(6), 1);
   }
@@ -65,7 +86,7 @@ class UnreadRepliesTest {
               read(
                   server,
                   scheduler,
-                  callers.callOf("slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES)));
+                  callers.callOf("slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES), () -> false));
 
           server.sleep(ofSeconds(12));
 
