@@ -9,7 +9,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
-| BR2 | [Idempotency tokens make a shard refuse new writes](tokens-crowd-out-new-writes.md) | open |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
@@ -33,7 +32,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
-| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open |
+| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
@@ -377,6 +376,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed |
+| BR2 | [Idempotency tokens made a shard refuse new writes](tokens-crowd-out-new-writes.md) | fixed |
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
 | none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |
 | K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |

@@ -1,6 +1,6 @@
 # One caller's stamps left other clients unable to write to any table
 
-Id: R3. Status: open.
+Id: R3. Status: open in part.
 
 Found by: the independent hunt at `0c425d1a`.
 
@@ -30,20 +30,26 @@ An independent reviewer read the new stamps against the shard's memory of outcom
 There is one more cost on a shard that was attacked. Every client then uses the stamp just above its horizon, so when its memory of outcomes is full it forgets all of them at once, and not only the oldest.
 A write whose reply is lost at that moment ends as unknown.
 
-## What a user sees
+## A share for each caller
 
-While a hostile writer sends one shard changes under thousands of client ids, another client's write to that shard ends as unknown if its reply is lost. Nothing is applied twice, and no answer is wrong.
-Stop that writer, or with TLS revoke its name.
+While a hostile writer sent one shard changes under thousands of client ids, the shard forgot other clients' outcomes first. A write of theirs whose reply was lost then ended as unknown.
 
-`DedupTableTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` shows it, and is expected to fail. The memory of outcomes is bounded, and knows callers only by the ids that they choose.
+Each change now comes with its `Sender`: its connection, its machine and its certificate. When the memory is full, the narrowest of those that has over a third of it loses its oldest outcomes. Others lose only what is over five minutes old.
+And a client that is remembered has a horizon of its own, which only the loss of its own outcomes raises.
 
-## Why it is open
+Neither is stored. The sender only chooses what is forgotten, and never what counts as new, so a retry from another address cannot be applied twice. We rejected a horizon for each sender for that reason.
 
-When that memory is full, a shard can forget an outcome or refuse a change, and it cannot tell a thousand honest clients from one caller with a thousand ids. Each small change that we considered is no better, or worse:
+`DedupTableTest.aFloodPushesOutOnlyItsOwnOutcomes` was seen to fail without the share, for each kind of sender. `noTokenOrChangeIsTakenForNewWhoeverSendsItAgain` checks safety under random senders.
+The cost is 40 more bytes for each client in each shard. A busy caller may also get only a third of the memory, if others have filled the rest within five minutes.
 
-- *Forget the highest stamps first.* The horizon would rise above every honest stamp, which is the first half of this bug again.
-- *Refuse stamps that are far ahead.* The same flood with true stamps pushes out the oldest outcome just as well. And honest clients whose clocks are wrong would be refused.
-- *Refuse changes while the memory is full of recent outcomes.* The hostile writer would then stop all of the shard's writes, where now it makes a rare one end as unknown.
+## What is open
 
-A cure needs a share of the memory and a horizon for each certificate, in the log and the checkpoints. That changes both formats and the rule that keeps a change from being applied twice, and does nothing without TLS.
-"Unknown" is a true answer, and a mistake in that rule would give false ones, so it was not tried.
+The log does not say who sent a change, and a checkpoint has one horizon. So others' writes can still end as unknown if the flooded shard is recovered or moved while their replies are lost, and so can a client's first write to it.
+A flood with high stamps also has the shard refuse idempotency tokens that have a `start_time`, since those cannot be stamped anew. Nothing is applied twice. Stop that writer, or with TLS revoke its name.
+
+`DedupTableTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` has no senders, as a replay has none, and is expected to fail.
+A cure needs the sender in each edit, and in checkpoints each client's horizon and one for tokens. That was not built. Each smaller change is no better, or worse:
+
+- *Forget the highest stamps first.* The same flood with true stamps does as much harm.
+- *Refuse stamps that are far ahead.* Honest clients whose clocks are wrong would be refused.
+- *Refuse changes while the memory is full of recent outcomes.* The hostile writer would then stop all of the shard's writes.

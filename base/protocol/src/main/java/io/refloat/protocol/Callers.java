@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import java.util.function.BooleanSupplier;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -10,6 +9,9 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.refloat.protocol.security.AccessControl;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What a handler can learn of the caller whose call its thread has just been handed. */
@@ -48,6 +50,21 @@ public final class Callers {
     Attributes connection = CONNECTION.get();
     Object address = connection == null ? null : connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
     return address == null ? new Object() : address;
+  }
+
+  /** Makes something of a caller's hashes. */
+  public interface Hashes<T> {
+    T of(int connection, int machine, int holder);
+  }
+
+  /** For keeping track of very many callers. Only the real network tells: otherwise all are 0. */
+  public static <T> T hashed(Hashes<T> result) {
+    return connection() instanceof InetSocketAddress from
+        ? result.of(
+            Objects.hash(Long.hashCode(from.getPort() * 0x9E3779B97F4A7C15L), from.getAddress()),
+            Objects.hashCode(from.getAddress()),
+            AccessControl.caller().map(it -> it.name().hashCode()).orElse(0))
+        : result.of(0, 0, 0);
   }
 
   /**

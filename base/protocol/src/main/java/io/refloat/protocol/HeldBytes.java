@@ -28,7 +28,8 @@ class HeldBytes {
     }
 
     Duration allowed() {
-      return Comparators.min(DEADLINE.plusSeconds(bytes / BYTES_PER_SECOND), Limits.LONGEST_TRANSFER);
+      return Comparators.min(
+          DEADLINE.plusSeconds(bytes / BYTES_PER_SECOND), Limits.LONGEST_TRANSFER);
     }
   }
 

@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Tells a caller who takes its replies over a slow link from one who has stopped, or only drips.
- * HTTP/2 writes no more than the socket and the caller have room for, so what is written is leaving.
+ * HTTP/2 writes no more than the socket and the caller have room for, so what is written is
+ * leaving.
  */
 public final class ReplyPace extends ChannelOutboundHandlerAdapter {
   static final Attributes.Key<ReplyPace> OF_CONNECTION = Attributes.Key.create("reply pace");
@@ -48,7 +49,8 @@ public final class ReplyPace extends ChannelOutboundHandlerAdapter {
   }
 
   @Override
-  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) throws Exception {
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
     if (message instanceof ByteBuf bytes) {
       long now = nanos.getAsLong();
       long ahead = Math.max(keptUntilNanos - now, 0) + bytes.readableBytes() * NANOS_PER_BYTE;

@@ -24,7 +24,10 @@ class HeldBytesTest {
 
   @Test
   void aLargeMessageLastsWhileItGetsOnButSheltersNoneThatDrips() {
-    var dripping = (StreamGuard) StreamGuard.factoryFor(new Routes(), List.of()).newServerStreamTracer("any/Method", new Metadata());
+    var dripping =
+        (StreamGuard)
+            StreamGuard.factoryFor(new Routes(), List.of())
+                .newServerStreamTracer("any/Method", new Metadata());
     Context drippingCall = dripping.filterContext(Context.ROOT);
     var roomy = new HeldBytes(20 << 20, "too slow", time);
 

@@ -1,6 +1,5 @@
 package io.refloat.protocol;
 
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,10 +52,14 @@ class SlowTransferTest {
   @Test
   void aHandlerLearnsThatItsCallerKeepsPace() {
     var keepsPace = new CompletableFuture<BooleanSupplier>();
-    var routes = new Routes().add(DataGrpc.getScanMethod(), request -> {
-      keepsPace.complete(Callers.keepsPace());
-      return answer(request);
-    });
+    var routes =
+        new Routes()
+            .add(
+                DataGrpc.getScanMethod(),
+                request -> {
+                  keepsPace.complete(Callers.keepsPace());
+                  return answer(request);
+                });
     try (var other = server.listen(new Address("127.0.0.1", 0), routes)) {
       var request = ScanRequest.newBuilder().setMaxRows(LARGE).build();
 

@@ -12,6 +12,7 @@ import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.TooManyTokensException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -86,6 +87,13 @@ final class WriteHistory {
   /** As {@link DedupTable#recall}. */
   @Nullable Outcome recall(ChangeId id) {
     return retries.recall(id);
+  }
+
+  /** As {@link DedupTable#admits}. */
+  void admit(ChangeId id, long nowMicros) {
+    if (!retries.admits(id, nowMicros / 1000)) {
+      throw new TooManyTokensException();
+    }
   }
 
   Horizons horizons() {

@@ -280,6 +280,7 @@ final class WritePath {
   private CompletableFuture<Outcome> log(Change change, Source source) {
     // In this order, so that a step back is noticed before any put with a timestamp from after it.
     long now = host.stampMicros();
+    history.admit(change.id(), now);
     Expiry expiry = horizons.expiry();
     change.requirePinnedFamilies(expiry.schema());
     ReadSet read = source.readSet(expiry, timestamps.leadToSearch(change, now));

@@ -200,7 +200,10 @@ public final class DataService {
         new PendingCall.Terms<>(
             tickets,
             () -> withReceipt(loadOf(table), desk),
-            callers.callOf(Callers.connection(), () -> scheduler.mayKeepOthersOut(table, bytes), Callers.keepsPace()),
+            callers.callOf(
+                Callers.connection(),
+                () -> scheduler.mayKeepOthersOut(table, bytes),
+                Callers.keepsPace()),
             end);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);

@@ -1,11 +1,10 @@
 package io.refloat.server.rpc;
 
-import java.util.function.BooleanSupplier;
-import io.refloat.protocol.ReplyPace;
 import io.grpc.Status;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.ReplyPace;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.shard.budget.MemoryMeter;
@@ -20,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -201,7 +201,7 @@ final class PendingCall<A, R> {
             environment,
             standing.followsUnreadReply() ? AFTER_AN_UNREAD_REPLY : Limits.CALL_TIMEOUT,
             Limits.LONGEST_TRANSFER,
-() -> (onPace.hasPassed() || !standing.keepsPace()) && isInTheWay.getAsBoolean(),
+            () -> (onPace.hasPassed() || !standing.keepsPace()) && isInTheWay.getAsBoolean(),
             () -> {
               standing.wasLeftUnread();
               reply.abandon();

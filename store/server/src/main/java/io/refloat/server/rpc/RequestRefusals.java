@@ -8,6 +8,7 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.SenderBehindException;
+import io.refloat.shard.model.TooManyTokensException;
 import io.refloat.storage.StorageException;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class RequestRefusals {
           invalid(message).toBuilder().setNoSuchFamily(true).build();
       case InvalidRequestException _ -> invalid(message);
       case SenderBehindException _ -> failed(message).toBuilder().setClockBehind(true).build();
+      case TooManyTokensException _ -> of(Reason.OVERLOADED, message, 1_000);
       case StorageException _, CorruptDataException _ -> failed(message);
       case MemoryMeter.LateException _ -> TOO_LATE;
       // Any one value fits, so this has several.

@@ -30,6 +30,7 @@ import io.refloat.shard.model.ResultCell;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.model.Sender;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,12 +48,12 @@ final class RequestWire {
 
   private RequestWire() {}
 
-  static Change change(WriteRequest request, int index) {
+  static Change change(WriteRequest request, int index, Sender sender) {
     var change = request.getChanges(index);
     requireKnown(change);
     checkSize("a change", change.getSerializedSize(), Limits.MAX_CHANGE_BYTES);
     return new Change(
-        idOf(request, change),
+        idOf(request, change, sender),
         row(change.getRow()),
         change.hasCondition() ? condition(change.getCondition()) : null,
         mutations(change),
@@ -61,10 +62,15 @@ final class RequestWire {
         request.getWallMicros() == 0 ? 0 : request.getWallMicros() + change.getAuthorAheadMicros());
   }
 
-  private static ChangeId idOf(WriteRequest request, io.refloat.protocol.data.Change change) {
+  private static ChangeId idOf(
+      WriteRequest request, io.refloat.protocol.data.Change change, Sender sender) {
     if (!change.hasSharedId()) {
       return new ChangeId(
-          request.getClientId(), change.getNumber(), change.getStamp(), request.getFinishedBelow());
+          request.getClientId(),
+          change.getNumber(),
+          change.getStamp(),
+          request.getFinishedBelow(),
+          sender);
     }
     var shared = change.getSharedId();
     requireKnown(shared);

@@ -39,7 +39,7 @@ final class WaitingCallers {
     private volatile boolean followsUnreadReply;
 
     private Call(Object connection, BooleanSupplier isRoomWanted, BooleanSupplier keepsPace) {
-this.keepsPace = keepsPace;
+      this.keepsPace = keepsPace;
       this.isRoomWanted = isRoomWanted;
       this.connection = connection;
     }

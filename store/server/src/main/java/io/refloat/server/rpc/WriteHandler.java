@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.Outcome;
@@ -22,6 +23,7 @@ import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Outcome.Invalid;
+import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -89,13 +91,13 @@ public final class WriteHandler {
   }
 
   private Supplier<Outcome> begin(
-      WriteRequest request, int index, FamilyNews news, ReadScope scope) {
+      WriteRequest request, int index, Sender sender, FamilyNews news, ReadScope scope) {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
     try {
 
-      Change change = RequestWire.change(request, index);
+      Change change = RequestWire.change(request, index, sender);
       return switch (OwnershipCheck.find(
           shards, request.getChanges(index).getShardId(), change.row())) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refusing(refusal);
@@ -171,6 +173,7 @@ public final class WriteHandler {
   private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
     private final WriteRequest request;
     private final FamilyNews news;
+    private final Sender sender = Callers.hashed(Sender::new);
 
     ChangeBatch(WriteRequest request) {
       news = new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9));
@@ -202,7 +205,7 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, index, news, scope);
+      return WriteHandler.this.begin(request, index, sender, news, scope);
     }
 
     @Override

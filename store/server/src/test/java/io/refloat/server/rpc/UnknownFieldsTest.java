@@ -10,6 +10,7 @@ import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +32,9 @@ class UnknownFieldsTest {
         """;
     assertRefusedWhereverItIs(
         TextFormat.parse(change, Change.class),
-        it -> RequestWire.change(WriteRequest.newBuilder().addChanges((Change) it).build(), 0));
+        it ->
+            RequestWire.change(
+                WriteRequest.newBuilder().addChanges((Change) it).build(), 0, Sender.UNKNOWN));
   }
 
   @Test

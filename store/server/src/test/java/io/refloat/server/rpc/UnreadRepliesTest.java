@@ -86,7 +86,8 @@ class UnreadRepliesTest {
               read(
                   server,
                   scheduler,
-                  callers.callOf("slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES), () -> false));
+                  callers.callOf(
+                      "slow", () -> scheduler.mayKeepOthersOut(1, ROW_BYTES), () -> false));
 
           server.sleep(ofSeconds(12));
 

@@ -2,16 +2,19 @@ package io.refloat.shard.dedup;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.dedup.SingleOutcomes.Single;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard remembers of one client. */
 final class ClientOutcomes {
-  static final int OVERHEAD_BYTES = 160;
+  static final int OVERHEAD_BYTES = 200;
 
   /**
    * In order. Each pack holds numbers from its start up to the next pack's. A client's backlog
@@ -28,6 +31,39 @@ final class ClientOutcomes {
   private long heardAt = -1;
 
   private long heapBytes = OVERHEAD_BYTES;
+
+  /** No outcome of this client with a higher stamp has been dropped here. It is not stored. */
+  private long horizon;
+
+  private Sender sender = Sender.UNKNOWN;
+
+  ClientOutcomes(long horizon) {
+    this.horizon = horizon;
+  }
+
+  /** Null unless that says all there is to know. */
+  @Nullable Single asSingle(long client, long nowMillis) {
+    if (finishedBelow > 0 || packs.size() != 1 || !sender.equals(Sender.UNKNOWN)) {
+      return null;
+    }
+    OutcomePack pack = packs.getFirst();
+    Outcome.Decided only = pack.hasJustOne() ? pack.find(pack.highest()) : null;
+    return only == null
+        ? null
+        : new Single(client, pack.highest(), highestStamp, only, lagMillis(nowMillis));
+  }
+
+  void add(Single single) {
+    add(single.number(), single.stamp(), single.outcome());
+    heardAt = single.stamp() + single.lagMillis();
+  }
+
+  /** As {@link #writeTo}, but for the highest stamp, which the pack has too. */
+  static void writeSingle(Single single, ByteWriter out) {
+    var pack = new OutcomePack(0);
+    pack.add(single.number(), single.stamp(), single.outcome());
+    write(0, -1, List.of(pack), out);
+  }
 
   Outcome.@Nullable Decided find(long number) {
     int holder = holderOf(number);
@@ -73,7 +109,8 @@ final class ClientOutcomes {
     highestStamp = Math.max(highestStamp, stamp);
   }
 
-  void noteHeardAt(long newestStamp) {
+  void noteHeard(Sender from, long newestStamp) {
+    sender = from;
     heardAt = newestStamp;
   }
 
@@ -139,20 +176,38 @@ final class ClientOutcomes {
     }
   }
 
-  /** Drops the packs with no stamp above {@code stamp}, and returns their highest, or -1. */
-  long forgetThrough(long stamp) {
-    long highestDropped = -1;
+  /** Drops the packs with no stamp above {@code stamp}. */
+  void forgetThrough(long stamp) {
     for (OutcomePack pack : packs) {
       if (pack.highestStamp() <= stamp) {
-        highestDropped = Math.max(highestDropped, pack.highestStamp());
+        horizon = Math.max(horizon, pack.highestStamp());
         heapBytes -= pack.heapBytes();
       }
     }
     packs.removeIf(pack -> pack.highestStamp() <= stamp);
-    return highestDropped;
+  }
+
+  void forEachStamp(LongConsumer action) {
+    action.accept(highestStamp);
+    packs.forEach(pack -> action.accept(pack.highestStamp()));
+  }
+
+  /** What it frees to forget so far, with the client itself if it has nothing later. */
+  long bytesThrough(long stamp) {
+    return highestStamp <= stamp
+        ? heapBytes
+        : packs.stream()
+            .filter(it -> it.highestStamp() <= stamp)
+            .mapToLong(OutcomePack::heapBytes)
+            .sum();
   }
 
   void writeTo(ByteWriter out) {
+    write(finishedBelow, highestStamp, packs, out);
+  }
+
+  private static void write(
+      long finishedBelow, long highestStamp, List<OutcomePack> packs, ByteWriter out) {
     out.writeVarLong(finishedBelow);
     out.writeSigned(highestStamp);
     out.writeVarLong(packs.size());
@@ -172,8 +227,12 @@ final class ClientOutcomes {
     finishBelow(finishedBelow);
   }
 
-  Collection<OutcomePack> packs() {
-    return packs;
+  long horizon() {
+    return horizon;
+  }
+
+  Sender sender() {
+    return sender;
   }
 
   long finishedBelow() {

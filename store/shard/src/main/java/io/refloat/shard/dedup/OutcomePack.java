@@ -123,6 +123,10 @@ final class OutcomePack {
     }
   }
 
+  boolean hasJustOne() {
+    return lowest == highest;
+  }
+
   boolean isFull() {
     return packed.size() >= FULL_BYTES;
   }

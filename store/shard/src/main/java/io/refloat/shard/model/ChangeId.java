@@ -6,4 +6,8 @@ package io.refloat.shard.model;
  * @param stamp roughly the client's time in milliseconds when it first sent the change
  * @param finishedBelow the client will never again ask about a lower number
  */
-public record ChangeId(long client, long number, long stamp, long finishedBelow) {}
+public record ChangeId(long client, long number, long stamp, long finishedBelow, Sender sender) {
+  public ChangeId(long client, long number, long stamp, long finishedBelow) {
+    this(client, number, stamp, finishedBelow, Sender.UNKNOWN);
+  }
+}

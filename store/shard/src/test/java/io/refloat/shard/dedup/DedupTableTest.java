@@ -8,10 +8,12 @@ import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.ShardSettings;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,85 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DedupTableTest {
   private static final long MINUTE = 60_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connection", "machine", "certificate", "tokens"})
+  void aFloodPushesOutOnlyItsOwnOutcomes(String flood) {
+    for (long lead : List.of(0L, 1L << 62)) {
+      var memory = new DedupTable(1 << 16);
+      long now = 900 * MINUTE;
+      var honest = new Sender(-1, flood.equals("connection") ? 1 : -1, -1);
+      var first = new ChangeId(1, 5, now, 5, honest);
+      assertThat(memory.admits(first, now)).isTrue();
+      memory.remember(first, APPLIED);
+
+      for (int i = 2; i < 10_000; i++) {
+        Sender sender =
+            switch (flood) {
+              case "connection" -> new Sender(1, 1, 0);
+              case "machine" -> new Sender(i, 1, 0);
+              case "certificate" -> new Sender(i, i, 1);
+              default -> Sender.UNKNOWN;
+            };
+        memory.remember(new ChangeId(i, 1, now + i + lead, 0, sender), APPLIED);
+      }
+
+      assertThat(memory.horizon()).isGreaterThan(now);
+      assertThat(memory.recall(first)).isEqualTo(APPLIED);
+      assertThat(memory.recall(new ChangeId(1, 6, now, 5, honest))).isNull();
+    }
+  }
+
+  @Test
+  void tokensFromAClockThatIsAheadWaitOnceTheyHaveHalfOfTheRoom() {
+    var memory = new DedupTable(1 << 20);
+    long now = 900 * MINUTE;
+    for (long token = 1; token <= 100_000; token++) {
+      var id = new ChangeId(token, 1, now + 55_000, 0);
+      if (memory.admits(id, now)) {
+        memory.remember(id, APPLIED);
+      }
+    }
+
+    var fresh = new ChangeId(-1, 1, now, 0);
+    assertThat(memory.recall(fresh)).isNull();
+    assertThat(memory.admits(fresh, now)).isTrue();
+    assertThat(memory.admits(new ChangeId(-2, 1, now + 55_000, 0), now + 55_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void noTokenOrChangeIsTakenForNewWhoeverSendsItAgain(long seed) {
+    var random = new SplittableRandom(seed);
+    long capacity = 32 << 10;
+    var memory = new DedupTable(capacity);
+    var decided = new ArrayList<ChangeId>();
+    Supplier<Sender> anybody = () -> new Sender(random.nextInt(4), random.nextInt(2), 0);
+    for (long now = 1; now < 20_000; now++) {
+      long stamp = now + random.nextInt(500);
+      var id =
+          random.nextInt(20) == 0
+              ? new ChangeId(random.nextLong(200), now, stamp, 0, anybody.get())
+              : new ChangeId(random.nextLong(200_000), now << 17, stamp, 0);
+      if (memory.recall(id) == null && memory.admits(id, now)) {
+        memory.remember(id, APPLIED);
+        decided.add(id);
+      }
+      if (random.nextInt(2_000) == 0) {
+        byte[] encoded = memory.encode();
+        assertThat((long) encoded.length).isLessThanOrEqualTo(capacity);
+        memory = random.nextBoolean() ? memory : new DedupTable(capacity);
+        memory.absorb(encoded);
+      }
+      ChangeId old = decided.get(Math.max(0, decided.size() - 1 - random.nextInt(2_000)));
+      assertThat(
+              memory.recall(
+                  new ChangeId(old.client(), old.number(), old.stamp(), 0, anybody.get())))
+          .isNotNull();
+      assertThat(memory.heapBytes()).isLessThanOrEqualTo(capacity);
+    }
+    assertThat(decided).hasSizeGreaterThan(10_000);
+  }
 
   @Test
   void aMinuteOfChangesBehindOneStalledRequestFitsAndThenGoes() {
@@ -87,6 +168,7 @@ class DedupTableTest {
     assertThat(memory.recall(behind)).isInstanceOf(Outcome.Forgotten.class);
   }
 
+  /** As when a log is replayed, which does not say who sent what. */
   @Test
   @KnownBug(id = "R3", failsWith = "but was: Forgotten")
   void aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome() {
@@ -103,7 +185,6 @@ class DedupTableTest {
 
   /** Each idempotency token is a client of its own, and its start time is its stamp. */
   @Test
-  @KnownBug(id = "BR2", failsWith = "but was: Forgotten")
   void everyTokenOfALargeBatchWithOneStartTimeIsNew() {
     var memory = new DedupTable(1 << 20);
     for (long token = 1; token <= 40_000; token++) {
@@ -114,7 +195,6 @@ class DedupTableTest {
   }
 
   @Test
-  @KnownBug(id = "BR2", failsWith = "but was: Forgotten")
   void aFreshTokenIsNewAfterManyFromAClockThatIsAhead() {
     var memory = new DedupTable(1 << 20);
     long now = 900 * MINUTE;

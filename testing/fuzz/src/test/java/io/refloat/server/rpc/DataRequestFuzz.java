@@ -8,6 +8,7 @@ import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Sender;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +32,7 @@ public final class DataRequestFuzz implements FuzzTarget {
   private void write(byte[] input) throws InvalidProtocolBufferException {
     var request = WriteRequest.parseFrom(input);
     for (int index = 0; index < request.getChangesCount(); index++) {
-      RequestWire.change(request, index);
+      RequestWire.change(request, index, Sender.UNKNOWN);
     }
   }
 
