@@ -33,6 +33,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open in part |
+| N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md) | open in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |

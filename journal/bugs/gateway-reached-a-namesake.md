@@ -14,3 +14,13 @@ A client that returns no cookies, such as Node's, sends nothing that tells a res
 **Tests.** `NamesakeTest`. The two of resumed reads were seen to fail.
 
 **Cost.** One more look at the schema for each alteration. A read or batch that is resumed after any family was dropped may fail.
+
+## Why a client without cookies cannot be helped
+
+Node's client resumes with a new `ReadRows` from just after the last key that it has. A program that pages through the new table sends the same bytes, and must be answered. The first gateway may be dead, so the second knows of no earlier read.
+
+| weighed | why not |
+|---|---|
+| Refuse a read with an open start while its table is young | It refuses plain paging, and a paused client resumes later than any limit |
+| Put the pin into `last_scanned_row_key` | A read that breaks after a row resumes from that row's own key |
+| Remember broken reads in the gateway | The usual cause of a break is that gateway's end |

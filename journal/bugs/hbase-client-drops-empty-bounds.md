@@ -19,6 +19,8 @@ A `KeyOnlyFilter` arrives as a chain of its own that also limits versions to one
 | A `TimestampsFilter` with no timestamps | The filter that passes all, as a `MultiRowRangeFilter` does |
 | `checkAndMutate` for an empty value | A check that the cell is absent. HBase takes the two alike, but a program that was written for Bigtable may rely on the difference |
 
+A gateway's answer depends only on those bytes, so one of each pair gets a wrong one unless both are refused. That would refuse every `MultiRowRangeFilter`, and every check for an absent cell, which are plain use. The cure lies in the library.
+
 **Tests.** The first three of `LibraryQuirksTest` and `ForeignClientsTest.keysOnlyKeepsAllVersions`, seen to fail. A replaced user agent has no test.
 
 **Cost.** `GREATER_OR_EQUAL` with an empty value is sent alike, and so is refused too.

@@ -22,3 +22,6 @@ Issuing a certificate again does not revoke the old one: that is how one is rene
 They replace a known bug's test, which expected the issuing alone to shut the old certificate out.
 
 **Cost.** A revoked holder needs a new name. The operator must copy the file to every machine, and a node that lacks it still lets the holder in. Each node logs the list when it changes.
+
+**What is open (N44).** Nodes do not pass the list on, and `MutualTlsTest.aHolderThatOneNodeHasRevokedGetsInAtNoOther` is expected to fail. If they took it from each other, one stolen node's certificate could revoke everybody.
+So the list would have to be signed by the authority and numbered, as a CRL is. That was not built.

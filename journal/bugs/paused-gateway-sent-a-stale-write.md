@@ -18,6 +18,9 @@ The write keeps its number, so it is still applied once. For a pause after that 
 
 **What is left** belongs to [K18](abandoned-attempt-lands-after-its-retry.md#what-is-left). A first attempt can reach a server for about half a second after its caller has left, and one that is queued inside a server can be begun until its deadline. A proxy that ends HTTP/2 answers pings itself.
 
+No lease closes that. A caller can answer a ping, lose its connection, and have its retry applied through another gateway, all before the first copy reaches the server. The server then sees just what it would if the two were different callers' writes.
+A shorter lease, or a cancellation sent after the copy, only narrows the window. An idempotency token closes it.
+
 **Tests.** `AbandonedAttemptTest.aWriteIsNotAppliedLongAfterItsCallerLastAnsweredAPing`, which was seen to fail, and `HeldUpWriteTest.norLongAfterItsCallerHasLeft`.
 
 **Cost.** Up to ten pings a second for a call that changes something and lasts. A write waits while its caller is silent. The bound on the way to a server needs cluster version 9.

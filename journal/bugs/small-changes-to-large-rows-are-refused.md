@@ -20,4 +20,12 @@ A predicate on a row of over 32 MB was also refused if it named its qualifiers b
 
 **What is left has not been tried.** A tombstone for a range of time would change how every read and compaction counts versions. That risks more than a refusal that changes nothing.
 
+| weighed | why not |
+|---|---|
+| Put the versions back in several changes | A reader between them, or a crash, would find versions missing |
+| Raise the limit for the gateway | A server cannot tell it from any other writer, and the limit bounds its memory |
+| Have the shard delete and put back | An edit is bounded in bytes too, so this only moves the limit. It also needs a new kind of mutation |
+
+So a fix exists, and it is that tombstone.
+
 **Test.** `MutationsTest.aFewOfVeryManyVersionsCanBeDeleted` is expected to fail.

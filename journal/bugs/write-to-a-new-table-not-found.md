@@ -1,6 +1,6 @@
 # A write to a table that had been made again was told that it was dropped
 
-Id: CN7. Status: fixed.
+Id: CN7. Status: the wrong code is fixed, and the write is still not sent again.
 
 Found by: an independent test of clients at `3267f43f`.
 
@@ -10,7 +10,8 @@ Found by: an independent test of clients at `3267f43f`.
 
 **Fix.** It ends as `ABORTED`, with an unknown effect, which tells the caller to begin again. Work that is pinned to the old table still gets `NOT_FOUND`.
 To send it again unasked is safe only if the drop came before the request. The client cannot tell that without asking the coordinator for the new table's age, which was not built.
+The map's news cannot carry that age, since it is made at the creation and it is its delay that matters. Nor can the write simply be repeated, since `undrop` would bring its first copy back.
 
-**Test.** `WriteTest.aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused` was seen to fail.
+**Test.** `WriteTest.aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused` was seen to fail. `aWriteThatBeganAfterItsTableWasMadeAgainReachesTheNewOneThoughItsReplyIsLost` is expected to fail.
 
 **Cost.** None.

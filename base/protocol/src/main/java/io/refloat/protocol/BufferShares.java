@@ -4,8 +4,8 @@ import io.netty.util.internal.PlatformDependent;
 
 /**
  * How the memory outside the heap is shared out. The network's buffers lie there, and its limit,
- * {@code -XX:MaxDirectMemorySize}, does not grow with the heap. What callers can make a port hold
- * leaves a third of it for what the node itself sends, such as three copies of each append.
+ * {@code -XX:MaxDirectMemorySize}, does not grow with the heap. What clients can make a port hold
+ * leaves a fifth of it for what the node itself sends, such as three copies of each append.
  */
 public final class BufferShares {
   private static final long LIMIT = PlatformDependent.maxDirectMemory();
@@ -22,8 +22,11 @@ public final class BufferShares {
    */
   static final long INBOUND = LIMIT / 2;
 
-  /** Replies that their callers have not taken: clients', and apart from those, nodes'. */
+  /** Replies that other nodes have not taken. */
   public static final long UNSENT = LIMIT / 3;
+
+  /** Less for clients, or with {@link #INBOUND} they would leave a server's log too little. */
+  static final long UNSENT_TO_CLIENTS = LIMIT / 4;
 
   private BufferShares() {}
 }

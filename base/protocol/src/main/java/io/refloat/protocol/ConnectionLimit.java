@@ -2,7 +2,11 @@ package io.refloat.protocol;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.grpc.ServerCredentials;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
@@ -16,11 +20,15 @@ import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.refloat.protocol.fairness.Connections;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the connections to one port, and their open streams together. Both cost memory before any
@@ -28,7 +36,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Refusing whoever comes last would let one caller keep all others out. So one connection too
  * many closes the one that has been idle for longest, and one stream too many closes the connection
- * that has the most. To its caller that is a broken connection like any other.
+ * that has the most. Either is of the machine that has the most. To its caller that is a broken
+ * connection like any other.
  *
  * <p>A closed connection lets go of its streams only once its thread has read from all the others,
  * and they count until then. While they overfill the port, nobody may open more than its part of a
@@ -53,7 +62,7 @@ final class ConnectionLimit {
   private static final int STREAMS_PER_SPARE = 4;
 
   /** And that of buffers by this. */
-  private static final int BUFFER_BYTES_PER_SPARE = 16;
+  static final int BUFFER_BYTES_PER_SPARE = 16;
 
   private final long mostConnections;
   private final long mostStreams;
@@ -73,6 +82,7 @@ final class ConnectionLimit {
   /** No longer open, but their streams are still in memory. */
   private final Set<Connection> closing = new HashSet<>();
 
+  private final Multiset<Object> machines = HashMultiset.create();
   private long streams;
   private long closingStreams;
   private long unreadBytes;
@@ -132,11 +142,19 @@ final class ConnectionLimit {
     open.add(connection);
     idle.add(connection);
     unused.add(connection);
+    machines.add(connection.machine);
     if (open.size() > mostConnections
         || (open.size() > ALWAYS_ALLOWED && open.size() > Descriptors.FOR_CONNECTIONS)) {
       // With nearly all in use, the idle are newcomers who have not yet had time to call.
       int few = Math.max(open.size() / 8, 1);
-      evict((unused.size() > few ? unused : idle.size() > few ? idle : open).iterator().next());
+      Set<Connection> spare = unused.size() > few ? unused : idle.size() > few ? idle : open;
+      var most = Collections.max(machines.entrySet(), comparingInt(Multiset.Entry::getCount));
+      evict(
+          spare.stream()
+              .filter(it -> most.getCount() <= few || it.machine.equals(most.getElement()))
+              .filter(it -> !it.equals(connection))
+              .findFirst()
+              .orElse(spare.iterator().next()));
     }
   }
 
@@ -157,11 +175,18 @@ final class ConnectionLimit {
       idle.remove(connection);
     }
     if (streams > mostStreams) {
-      evict(Collections.max(open, comparingInt(it -> it.streams)));
+      evict(greediest(it -> it.streams));
     }
     if (change > 0 && overdraws(connection)) {
       evict(connection);
     }
+  }
+
+  private Connection greediest(ToLongFunction<Connection> amount) {
+    Map<Object, Long> ofMachines =
+        open.stream().collect(groupingBy(it -> it.machine, summingLong(amount)));
+    Comparator<Connection> byMachine = comparingLong(it -> ofMachines.getOrDefault(it.machine, 0L));
+    return Collections.max(open, byMachine.thenComparingLong(amount));
   }
 
   private boolean overdraws(Connection connection) {
@@ -181,7 +206,7 @@ final class ConnectionLimit {
       return;
     }
     if (open.stream().mapToLong(it -> it.bufferBytes.get()).sum() > mostBufferBytes) {
-      evict(Collections.max(open, comparingLong(it -> it.bufferBytes.get())));
+      evict(greediest(it -> it.bufferBytes.get()));
     }
     long reserve = mostBufferBytes / BUFFER_BYTES_PER_SPARE;
     if (bufferBytes.get() > mostBufferBytes + reserve
@@ -202,7 +227,7 @@ final class ConnectionLimit {
     unreadBytes += bytes - connection.unreadBytes;
     connection.unreadBytes = bytes;
     if (unreadBytes > mostUnreadBytes) {
-      Connection most = Collections.max(open, comparingLong(it -> it.unreadBytes));
+      Connection most = greediest(it -> it.unreadBytes);
       long counted = most.unreadBytes;
       unreadBytes -= counted;
       most.unreadBytes = 0;
@@ -232,6 +257,7 @@ final class ConnectionLimit {
     if (open.remove(connection)) {
       idle.remove(connection);
       unused.remove(connection);
+      machines.remove(connection.machine);
       streams -= connection.streams;
       unreadBytes -= connection.unreadBytes;
       if (connection.streams > 0) {
@@ -250,6 +276,7 @@ final class ConnectionLimit {
 
   private final class Connection extends Http2ConnectionAdapter {
     final Channel channel;
+    final Object machine;
     final InboundFrames frames;
     final AtomicLong bufferBytes = new AtomicLong();
     int streams;
@@ -257,6 +284,8 @@ final class ConnectionLimit {
 
     Connection(Channel channel, GrpcHttp2ConnectionHandler http2) {
       this.channel = channel;
+      this.machine =
+          channel.remoteAddress() instanceof InetSocketAddress from ? from.getAddress() : channel;
       this.frames = InboundFrames.of(http2, new InboundBuffers(bytes -> countBuffer(this, bytes)));
     }
 

@@ -1,16 +1,20 @@
 package io.refloat.protocol;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Bounds one kind of bytes that a port holds for its streams, in size and in time. The streams that
- * have held theirs for longest are reset, since an honest caller's are gone in a moment.
+ * have held theirs for longest are reset, since an honest caller's are gone in a moment. If all are
+ * that recent there is a flood, and the machine that holds the most loses its own.
  */
 class HeldBytes {
   /** For a message of no size. */
@@ -21,9 +25,11 @@ class HeldBytes {
 
   private static final class Holding {
     final long sinceNanos;
+    final Object machine;
     long bytes;
 
-    Holding(long sinceNanos) {
+    Holding(long sinceNanos, Object machine) {
+      this.machine = machine;
       this.sinceNanos = sinceNanos;
     }
 
@@ -39,6 +45,7 @@ class HeldBytes {
 
   // Guarded by this.
   private final Map<StreamGuard, Holding> oldestFirst = new LinkedHashMap<>();
+  private final Map<Object, Long> bytesByMachine = new HashMap<>();
   private long bytes;
   private boolean watching;
 
@@ -51,8 +58,9 @@ class HeldBytes {
   /** A stream that is alone is not reset, however much it holds. */
   void add(StreamGuard stream, long more) {
     synchronized (this) {
-      oldestFirst.computeIfAbsent(stream, it -> new Holding(environment.nanos())).bytes += more;
-      bytes += more;
+      count(
+          oldestFirst.computeIfAbsent(stream, it -> new Holding(environment.nanos(), it.machine())),
+          more);
       if (!watching) {
         watching = true;
         environment.after(DEADLINE.dividedBy(4), this::watch);
@@ -66,7 +74,9 @@ class HeldBytes {
 
   synchronized void remove(StreamGuard stream) {
     Holding held = oldestFirst.remove(stream);
-    bytes -= held == null ? 0 : held.bytes;
+    if (held != null) {
+      count(held, -held.bytes);
+    }
   }
 
   private void watch() {
@@ -96,10 +106,27 @@ class HeldBytes {
     }
     due.forEach(this::remove);
     while (bytes > limitBytes && oldestFirst.size() > 1) {
-      StreamGuard oldest = oldestFirst.keySet().iterator().next();
-      due.add(oldest);
-      remove(oldest);
+      StreamGuard next = nextToMakeWay();
+      due.add(next);
+      remove(next);
     }
     return due;
+  }
+
+  private synchronized StreamGuard nextToMakeWay() {
+    Map.Entry<StreamGuard, Holding> oldest = oldestFirst.entrySet().iterator().next();
+    if (environment.since(oldest.getValue().sinceNanos).compareTo(Limits.CALL_TIMEOUT) > 0) {
+      return oldest.getKey();
+    }
+    Object most = Collections.max(bytesByMachine.entrySet(), Map.Entry.comparingByValue()).getKey();
+    return Iterables.find(oldestFirst.entrySet(), it -> it.getValue().machine.equals(most))
+        .getKey();
+  }
+
+  private synchronized void count(Holding held, long more) {
+    held.bytes += more;
+    bytes += more;
+    bytesByMachine.merge(held.machine, more, Long::sum);
+    bytesByMachine.remove(held.machine, 0L);
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.protocol;
 
 import io.grpc.Context;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
@@ -9,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.relay.RelayGrpc;
 import io.refloat.protocol.security.AccessPolicy;
 import io.refloat.protocol.security.AccessRole;
+import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +45,7 @@ final class StreamGuard extends ServerStreamTracer {
   private final UnsentReplies unsent;
   private volatile Context.@Nullable CancellableContext call;
   private volatile boolean over;
+  private volatile Object machine = "unknown";
 
   /** Used only on the connection's thread. */
   private long frameBytes;
@@ -61,7 +64,10 @@ final class StreamGuard extends ServerStreamTracer {
   /** What clients may call is counted apart, so that none can use up what nodes need. */
   static ServerStreamTracer.Factory factoryFor(
       Routes routes, List<ServerServiceDefinition> streaming) {
-    return factoryFor(routes, streaming, new UnsentReplies(UNSENT_BYTES));
+    return factoryFor(
+        routes,
+        streaming,
+        new UnsentReplies(Math.min(UNSENT_BYTES, BufferShares.UNSENT_TO_CLIENTS)));
   }
 
   static ServerStreamTracer.Factory factoryFor(
@@ -205,6 +211,22 @@ final class StreamGuard extends ServerStreamTracer {
     Context.CancellableContext cancellable = context.withCancellation();
     call = cancellable;
     return cancellable.withValue(CURRENT, this);
+  }
+
+  @Override
+  public void serverCallStarted(ServerCallInfo<?, ?> info) {
+    if (info.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)
+        instanceof InetSocketAddress from) {
+      noteMachine(from.getAddress());
+    }
+  }
+
+  void noteMachine(Object callers) {
+    machine = callers;
+  }
+
+  Object machine() {
+    return machine;
   }
 
   @Override

@@ -3,9 +3,9 @@ package io.refloat.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -14,6 +14,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.refloat.protocol.relay.RelayGrpc;
 import io.refloat.protocol.relay.TunnelChunk;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,17 +38,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionLimitTest {
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final Semaphore begun = new Semaphore(0);
-  private final Server server =
-      NettyServerBuilder.forAddress(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              new ConnectionLimit(2, 3, 100 << 10)
-                  .around(InternalProtocolNegotiators.serverPlaintext()))
-          .addService(
-              ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
-                  .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold())
-                  .build())
-          .build()
-          .start();
+  private Server server = serve(new ConnectionLimit(2, 3, 100 << 10));
 
   ConnectionLimitTest() throws IOException {}
 
@@ -54,6 +46,38 @@ class ConnectionLimitTest {
   void close() {
     channels.forEach(ManagedChannel::shutdownNow);
     server.shutdownNow();
+  }
+
+  @Test
+  void aMachineWithManyConnectionsPushesOutOnlyItsOwn() throws Exception {
+    server.shutdownNow();
+    server = serve(new ConnectionLimit(4, 100));
+    CompletableFuture<Status> oldest = call(connectFrom("127.0.0.2"));
+    begun.acquire();
+
+    for (int i = 0; i < 10; i++) {
+      var unused = call(connect());
+      begun.acquire();
+    }
+
+    assertThat(oldest).isNotDone();
+  }
+
+  @Test
+  void soDoesOneThatSpreadsItsStreamsOverThem() throws Exception {
+    server.shutdownNow();
+    server = serve(new ConnectionLimit(100, 8));
+    ManagedChannel busy = connectFrom("127.0.0.2");
+    var held = List.of(call(busy), call(busy));
+    begun.acquire(2);
+
+    var calls = new ArrayList<>(held);
+    for (int i = 0; i < 7; i++) {
+      calls.add(call(connect()));
+    }
+    CompletableFuture.anyOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+
+    assertThat(held).noneMatch(CompletableFuture::isDone);
   }
 
   @Test
@@ -115,10 +139,33 @@ class ConnectionLimitTest {
     return new ServerCall.Listener<>() {};
   }
 
+  private Server serve(ConnectionLimit limit) throws IOException {
+    return NettyServerBuilder.forAddress(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            limit.around(InternalProtocolNegotiators.serverPlaintext()))
+        .addService(
+            ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
+                .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold())
+                .build())
+        .build()
+        .start();
+  }
+
   private ManagedChannel connect() {
-    var credentials = InsecureChannelCredentials.create();
+    return connectFrom("127.0.0.1");
+  }
+
+  private ManagedChannel connectFrom(String machine) {
     channels.add(
-        Grpc.newChannelBuilderForAddress("127.0.0.1", server.getPort(), credentials)
+        NettyChannelBuilder.forAddress(
+                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+            .localSocketPicker(
+                new NettyChannelBuilder.LocalSocketPicker() {
+                  @Override
+                  public SocketAddress createSocketAddress(SocketAddress to, Attributes unused) {
+                    return new InetSocketAddress(machine, 0);
+                  }
+                })
             .disableRetry()
             .build());
     return channels.get(channels.size() - 1);

@@ -23,6 +23,26 @@ class HeldBytesTest {
   private final Context call = stream.filterContext(Context.ROOT);
 
   @Test
+  void aMachineThatFloodsLosesItsOwnMessagesAndNotTheOldest() {
+    stream.noteMachine("honest");
+    held.add(stream, 300 << 10);
+
+    var flood = new ArrayList<Context>();
+    for (int i = 0; i < 20; i++) {
+      var other =
+          (StreamGuard)
+              StreamGuard.factoryFor(new Routes(), List.of())
+                  .newServerStreamTracer("any/Method", new Metadata());
+      flood.add(other.filterContext(Context.ROOT));
+      other.noteMachine("greedy");
+      held.add(other, 100 << 10);
+    }
+
+    assertThat(call.isCancelled()).isFalse();
+    assertThat(flood).filteredOn(Context::isCancelled).isEqualTo(flood.subList(0, 13));
+  }
+
+  @Test
   void aLargeMessageLastsWhileItGetsOnButSheltersNoneThatDrips() {
     var dripping =
         (StreamGuard)

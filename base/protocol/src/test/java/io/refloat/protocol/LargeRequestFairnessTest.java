@@ -2,12 +2,26 @@ package io.refloat.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class LargeRequestFairnessTest {
   private static final long SECOND = 1_000_000_000;
 
   private final LargeRequestFairness seniority = new LargeRequestFairness();
+
+  @Test
+  @KnownBug(id = "N42", failsWith = "turned away")
+  void nobodyGoesOnMakingWayForACallerThatNeverTakesItsTurn() {
+    int turnedAway = 0;
+    for (int tenth = 0; tenth < 1_200; tenth++) {
+      long now = tenth * SECOND / 10;
+      seniority.refused("hostile", now);
+      turnedAway += seniority.mustMakeWay("honest", now) && tenth >= 600 ? 1 : 0;
+    }
+
+    assertThat(turnedAway).as("turned away in the second minute").isZero();
+  }
 
   @Test
   void aNewcomerMakesWayUntilWhoeverHasWaitedLongestIsIn() {

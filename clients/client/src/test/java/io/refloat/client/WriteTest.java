@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Outcome;
@@ -25,6 +26,23 @@ import org.junit.jupiter.api.Test;
 
 class WriteTest {
   private static final Outcome APPLIED = Outcome.getDefaultInstance();
+
+  @Test
+  @KnownBug(id = "CN7", failsWith = "may have reached an earlier table")
+  void aWriteThatBeganAfterItsTableWasMadeAgainReachesTheNewOneThoughItsReplyIsLost() {
+    run(
+        (simulation, cluster, server) -> {
+          Table table = cluster.table();
+          table.write(put("warm"));
+          server.node.pause();
+          simulation.links().delay(ScriptedCluster.COORDINATOR.host(), ofSeconds(1));
+          cluster.dropAndCreateTable();
+          cluster.assign(2, "", "", cluster.addServer());
+          simulation.driver().sleep(ofMillis(500));
+
+          assertThat(table.write(put("a")).applied()).isTrue();
+        });
+  }
 
   @Test
   void whatWasInFlightToASilentServerGoesToItsHeirAtOnceUnderTheSameName() {

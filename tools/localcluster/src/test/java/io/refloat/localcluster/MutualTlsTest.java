@@ -13,6 +13,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Metrics;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -93,6 +94,22 @@ class MutualTlsTest {
             .isEqualTo(
                 role.includes(needed(method)) ? Status.Code.OK : Status.Code.PERMISSION_DENIED);
       }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N44", failsWith = "at the other node")
+  void aHolderThatOneNodeHasRevokedGetsInAtNoOther() throws IOException {
+    Path stolen = authority.issue(new CertificateHolder("alice", ADMIN), List.of(), DAY);
+    Path informed = authority.issue(new CertificateHolder("informed", NODE), List.of(), DAY);
+    Files.writeString(informed.resolve(TlsFiles.REVOKED), "alice\n");
+    try (var other = new GrpcNetwork(Optional.of(read(authority.folderOf(NODE))), Metrics.NONE);
+        var port = other.listen(ANY_PORT, locating())) {
+      assertThat(locate(port.address(), informed)).isEqualTo(Status.Code.OK);
+
+      assertThat(locate(port.address(), stolen))
+          .as("at the other node")
+          .isNotEqualTo(Status.Code.OK);
     }
   }
 

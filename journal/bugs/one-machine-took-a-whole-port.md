@@ -1,0 +1,25 @@
+# One machine could take a whole port from the others
+
+Id: N42, N43, N37. Status: open in part.
+
+Found by: reviews of earlier fixes, by reading.
+
+**How it showed.** A port bounds its connections, streams and bytes, but made room at the cost of the oldest or the largest single connection. So a machine with many small connections had another's busy one closed (N43).
+One that kept sending megabytes had others' unfinished requests reset (N42). And with a heap of 800 MB or more, clients that filled every share left a server's log 81 MB of buffers, where it can need 96 (N37).
+
+**Fix.** `ConnectionLimit` chooses the machine that has the most, and then one of its connections. `HeldBytes` does the same among messages, unless one has been held for over 5 s. Without that exception, three silent machines could have kept out a larger request for minutes.
+Clients' unread replies get a quarter of the buffers and not a third, which leaves the log 131 MB of the usual 600.
+
+**Tests.** The two tests of machines in `ConnectionLimitTest`, `HeldBytesTest.aMachineThatFloodsLosesItsOwnMessagesAndNotTheOldest` and `BufferSharesTest` were seen to fail without the fixes.
+The last only adds up the shares. Nobody has staged a port with all of them full.
+
+**Cost.** Callers behind one address share one machine's part. A large server holds 150 MB of unread replies, and not 200.
+
+## What is open
+
+- N42: a caller that has its bulky requests refused on purpose keeps others' out [for a third of the time](announcements-starved-large-writes.md). `LargeRequestFairnessTest` has the expected failure.
+  To pass over whoever has missed several turns would also pass over an honest caller on a full server, which is the one that the turns are for.
+- A machine's own programs can crowd each other out. A certificate would tell some apart, but a connection must be counted before its handshake.
+- A storm of bare TCP connections costs a node the accepting of them. Only a firewall can spare it that.
+
+A gateway whose heap is full ends, as every node does, and that is a crash like any other. Its calls [have a bound](../decisions/gateway-bounds.md), and no request is known that fills it.
