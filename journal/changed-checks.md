@@ -8,6 +8,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 |---|---|---|---|
 | `UnsupportedTest`, an idempotency token of one byte | It demanded `UNIMPLEMENTED`, which pinned [N23](bugs/gateway-retry-is-a-new-write.md) | `RetriedWriteTest` demands that the same token is refused as too short, and changes nothing | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | `LibraryQuirksTest`, its scans | They had no range, so the gateway refused them whatever their filter | They have a range, so only the filter can be at fault | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
+| `ReplayMemoryTest.aLargeDedupTable…` and `ExcessTest.aCrowdOfClients…` | Each client had finished with nothing. [Such a one now takes 24 bytes](bugs/tokens-crowd-out-new-writes.md), so they no longer filled the memory | Each has finished below 1, and takes its full size. The counts and assertions are the same | Not yet checked |
 | `OperationsTest.aLateCopyOfARefusedRequestHasNoEffect` | The copy got the id of an operation that was rolled back, which pinned [CL16](bugs/outcomes-that-were-not-so.md) | It gets the first refusal again. The table must still be there 5 s later | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | **Before `0c425d1a`** | | | |

@@ -61,7 +61,8 @@ class ExcessTest {
               IntStream.rangeClosed(1, CLIENTS)
                   .mapToObj(
                       client -> {
-                        var request = WriteRequest.newBuilder().setClientId(client);
+                        var request =
+                            WriteRequest.newBuilder().setClientId(client).setFinishedBelow(1);
                         shards.forEach(
                             shard -> request.addChanges(bed.changes.put(shard, "r", "v")));
                         return request.build();

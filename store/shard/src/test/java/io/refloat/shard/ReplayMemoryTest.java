@@ -80,7 +80,7 @@ class ReplayMemoryTest {
     var cluster = new TestCluster();
     HostedShard busy = cluster.openEmpty();
     for (int client = 1; client <= 10_000; client++) {
-      var id = new ChangeId(client * 0x9E3779B97F4A7C15L, 1, 1, 0);
+      var id = new ChangeId(client * 0x9E3779B97F4A7C15L, 1, 1, 1);
       busy.write(new Change(id, bytes("r"), null, List.of(put("g:a", "v"))));
     }
     HostedShard quiet = cluster.openEmpty();
