@@ -406,3 +406,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN14 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |
+| CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |

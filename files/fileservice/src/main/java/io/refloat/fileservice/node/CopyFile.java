@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import io.refloat.environment.Deadline;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
@@ -95,17 +96,20 @@ final class CopyFile implements Closeable {
 
   /**
    * Where the frame numbered {@code wanted} begins; or an earlier one, if it cannot be found
-   * between {@code offset} and {@code limit}. Unless a header is damaged only headers are read, and
-   * none is verified.
+   * between {@code offset} and {@code limit}, or by the deadline. Unless a header is damaged only
+   * headers are read, and none is verified.
    */
-  long seek(long offset, long limit, long wanted) throws IOException {
-    long found = followHeaders(offset, limit, wanted);
+  long seek(long offset, long limit, long wanted, Deadline deadline) throws IOException {
+    long found = followHeaders(offset, limit, wanted, deadline);
     while (numberAt(found) != wanted) {
+      if (deadline.hasPassed() && beginsFrame(found, limit)) {
+        break;
+      }
       long next = nextValid(found + 1, limit);
       if (next < 0 || numberAt(next) > wanted) {
         break;
       }
-      found = followHeaders(next, limit, wanted);
+      found = followHeaders(next, limit, wanted, deadline);
     }
     return found;
   }
@@ -169,7 +173,8 @@ final class CopyFile implements Closeable {
     return Frames.sizeAt(header, 0) == 0 ? -1 : Frames.numberAt(header, 0);
   }
 
-  private long followHeaders(long offset, long limit, long wanted) throws IOException {
+  private long followHeaders(long offset, long limit, long wanted, Deadline deadline)
+      throws IOException {
     long end = Math.min(limit, size());
     long found = offset;
     long expected = Frames.ANY_NUMBER;
@@ -178,6 +183,9 @@ final class CopyFile implements Closeable {
     int size = 0;
     for (long at = offset; at < end; at += size) {
       if (at + Frames.HEADER_BYTES > windowAt + window.limit()) {
+        if (deadline.hasPassed()) {
+          break;
+        }
         // After a large frame the next is probably large too, and its payload is not wanted.
         fill(
             window

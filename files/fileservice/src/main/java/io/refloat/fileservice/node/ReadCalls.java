@@ -47,6 +47,11 @@ final class ReadCalls implements AutoCloseable {
   /** Well within the shortest timeout that a caller can have. */
   private static final Duration LONGEST_BATCH = Duration.ofMillis(500);
 
+  /**
+   * After this the reader gets the frames that were reached, and its next call goes on from them.
+   */
+  private static final Duration LONGEST_SEEK = Duration.ofMillis(500);
+
   private final Environment environment;
   private final String name;
   private final CopyFolder folder;
@@ -223,7 +228,11 @@ final class ReadCalls implements AutoCloseable {
       long offset =
           request.getSkipBelow() == 0
               ? request.getOffset()
-              : file.seek(request.getOffset(), request.getLimit(), request.getSkipBelow());
+              : file.seek(
+                  request.getOffset(),
+                  request.getLimit(),
+                  request.getSkipBelow(),
+                  Deadline.after(environment, LONGEST_SEEK));
       Frames frames =
           file.read(offset, request.getLimit(), maxBytes, Frames.ANY_NUMBER)
               .below(request.getStopAt() == 0 ? Long.MAX_VALUE : request.getStopAt());

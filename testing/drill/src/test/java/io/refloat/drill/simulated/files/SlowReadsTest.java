@@ -3,6 +3,9 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.storage.FileReader;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +18,32 @@ import org.junit.jupiter.api.io.TempDir;
 /** A burst of small reads, such as an heir makes, from disks that take 100 ms for each. */
 class SlowReadsTest {
   @TempDir Path scratch;
+
+  @Test
+  void theEndOfALongSegmentIsFound() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          var path = new StoragePath("logs/long");
+          try (LogWriter log = it.client.createLog(path)) {
+            for (int i = 0; i < 2_000; i++) {
+              log.append(new byte[5_000]).join();
+            }
+          }
+          it.service.fileNodes.forEach(node -> node.disk().set(SimulatedDisk.Condition.SLOW));
+
+          long start = it.driver.nanos();
+          try (LogReader tail = it.client.readLog(path, 1_999)) {
+            assertThat(tail.next(Duration.ofMinutes(1)))
+                .isInstanceOfSatisfying(
+                    LogReader.Entries.class, last -> assertThat(last.first()).isEqualTo(1_999));
+          }
+
+          assertThat(it.driver.since(start)).isLessThan(Duration.ofSeconds(15));
+        });
+  }
 
   @Test
   void aBurstOfReadsUsesAllThreadsAndNoneIsThrownAway() {
