@@ -398,7 +398,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
-| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | open |
+| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |

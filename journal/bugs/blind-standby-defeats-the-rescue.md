@@ -1,6 +1,6 @@
 # A standby that cannot read the lost log deposes the coordinator that has the state
 
-Id: CO8. Status: open.
+Id: CO8. Status: fixed.
 
 Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
@@ -8,8 +8,20 @@ Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
 The three file nodes of the coordinators' current segment stayed down, which is past the fault model. In 3 of 6 runs the standby fenced the active coordinator after a minute, just before that would have saved its state. None became active again. With no standby, both runs were rescued.
 
-## Cause, and what a fix needs
+## Cause
 
 `Standby.follow` counts each failed read towards a takeover, and gets there in about 60 s. `LogRescue` acts only once storage calls the log lost, which takes up to 70 s.
 
-The state should be saved as soon as a needed segment has no live copy, and a standby should not fence a writer for a sealed segment that it cannot read. Neither has been tried, and there is no test yet.
+## Fix
+
+Before a standby claims a generation, it seals the log's open segments and reads all that is sealed (`LogReplayer.readAheadOfFence`). That stops no writer, and fails where the takeover could not be finished. Only one that reads well and has been told to take over skips it. A standby that cannot read also looks for a newer snapshot.
+
+To save the state sooner would only shorten the race. To spare the writer only for a sealed segment would miss nodes that die silently, since the standby may act before the writer has sealed theirs.
+
+## Test
+
+`BlindStandbyTest` was seen to fail in all three cases: nodes that crash, nodes that fall silent, and a standby that restarts.
+
+## Cost
+
+A takeover for silence takes a lookup and a read more. A blind standby sends the live writer to a new segment about once a minute.

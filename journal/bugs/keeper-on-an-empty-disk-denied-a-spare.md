@@ -18,12 +18,15 @@ Every keeper must deny the note, one copy must really have been found, and nobod
 
 To take keepers out again would have brought ST4 back. To have a keeper vouch for the age of its disk would catch an empty one, but not an old one.
 
-A spare can still be cut off if the only copy in reach is on an old disk, and every node that had its note or its length has lost that too. That is K34, where the released build would have waited for a second copy.
+That left a loss within the fault model. On five file nodes a spare has two keepers, so "all but one" was a single disk. If it and the one copy in reach were old, acknowledged entries were cut off, though no file need have had two bad copies.
+So the note must now also be as durable as an entry: on two disks, in two racks and zones if there are three. The model draws the number of keepers and their racks, and finds the former rule as `TELL_ONE_RACK`. What is left takes [several old disks](../../docs/using/fault-model.md#several-old-disks) among the note's own copies.
+
+To ask for a durable note alone would let a writer go on with the catalog and two of four keepers dead. It would no longer outlast two bad disks (`TELL_HALF_OF_THE_KEEPERS`), so that writer waits.
 
 ## Tests
 
-`UnusedSparesTest.aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither` has a case with two keepers that forget, which was seen to fail without the fix.
+`UnusedSparesTest.aSpareThatWasEnteredWithoutTheCatalogIsNotTakenForEmptyEither` has a case with two keepers that forget, which was seen to fail without the fix. `nothingIsAcknowledgedOnTheStrengthOfANoteOnOneDisk` found 5 entries of 6 without the second part.
 
 ## Cost
 
-If a keeper is away as well as two of the spare's nodes, the fence waits, as it did at `67bf8071`.
+If a keeper is away as well as two of the spare's nodes, the fence waits, as it did at `67bf8071`. A writer whose live keepers are one node, or all in one rack, needs the catalog to enter the spare. On five file nodes, that is so whenever it leaves a dead node.

@@ -13,7 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /**
@@ -65,15 +65,19 @@ record SpareKeepers(NodeDirectory nodes) {
     return !spare.unused() && working < MOST && working < chooseFor(spare).size();
   }
 
-  /** Runs {@code whenNoted} once enough keepers have the note, which may be never. */
+  /**
+   * Runs {@code whenNoted} once enough keepers have the note, which may be never. Entries will rest
+   * on it, so it must be as durable as they are.
+   */
   void noteEntered(OpenSegment spare, Runnable whenNoted) {
-
-    var awaited = new AtomicInteger(spare.keepers().size() - 1);
+    var placement = new CopyPlacement(nodes);
+    var noted = new CopyOnWriteArrayList<FileNodeInfo>();
     for (FileNodeInfo keeper : nodes.named(spare.keepers())) {
       ask(keeper, spare.id().toProto(), true)
           .thenRun(
               () -> {
-                if (awaited.decrementAndGet() == 0) {
+                noted.add(keeper);
+                if (noted.size() >= spare.keepers().size() - 1 && placement.isDurable(noted)) {
                   whenNoted.run();
                 }
               });

@@ -1,6 +1,7 @@
 package io.refloat.procedure.log;
 
 import io.refloat.procedure.state.EngineState;
+import io.refloat.storage.FencedLog;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -102,6 +103,27 @@ public final class LogReplayer<S, C, E> implements AutoCloseable {
     generation = position.generation();
     gap = null;
     return true;
+  }
+
+  /**
+   * Does a fence's work on this log as far as that stops no writer, and reads what a fence would
+   * keep. So it fails if a takeover could not be finished either.
+   */
+  public void readAheadOfFence() {
+    long prepared = generation;
+    long end =
+        archive.storage().prepareFence(path()).stream()
+            .mapToLong(FencedLog.Span::end)
+            .max()
+            .orElse(0);
+    Found found = Found.PROGRESS;
+    while (generation == prepared
+        && nextEntry() < end
+        && found != Found.NOTHING
+        && found != Found.END) {
+      close(); // it may be watching a segment that has just been sealed
+      found = read(FENCED_READ_WAIT);
+    }
   }
 
   /** Fences every log before that of {@code successor}, and reads each to its end. */

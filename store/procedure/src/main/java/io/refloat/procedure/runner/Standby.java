@@ -156,8 +156,10 @@ final class Standby<S, C, E> {
       troubled = false;
     } catch (StorageException e) {
       restAfter(e);
+      caughtUpWith = NOBODY;
       // Some logs cannot be read until they are fenced. If we are cut off, this throws.
       return !anotherHasClaimed()
+          && !replica.skipToSnapshot()
           && hasWaitedEnough(environment.since(start).dividedBy(BLIND_DISCOUNT));
     }
     position = replica.position();
@@ -234,6 +236,10 @@ final class Standby<S, C, E> {
     // A taker that woke late may have left a log under a name that had long been dropped.
     if (anotherHasClaimed() || (replica.generation() < latest && replica.skipToSnapshot())) {
       return Optional.empty();
+    }
+    // If part of the log is lost, a writer that still lives has the only copy of the state.
+    if (troubled || !isKnownDead()) {
+      replica.readAheadOfFence();
     }
     log.info("Taking over from generation {}", latest);
     return new Takeover<>(context, this::knownAgeOfLog).attempt(latest, replica);

@@ -48,11 +48,22 @@ public final class StoreOnFileService implements Closeable {
   /** Keeps the file nodes' files in {@code scratch}, and starts nothing. */
   public StoreOnFileService(
       Simulation simulation, Timeouts timeouts, long snapshotEvery, Path scratch) {
+    this(simulation, timeouts, snapshotEvery, scratch, RACKS, timeouts.silence());
+  }
+
+  /** With so many file nodes, of which a dead one is waited for that long. */
+  StoreOnFileService(
+      Simulation simulation,
+      Timeouts timeouts,
+      long snapshotEvery,
+      Path scratch,
+      int fileNodes,
+      Duration wait) {
     this.simulation = simulation;
     this.scratch = scratch;
     var knobs =
         new FileServiceKnobs(
-            RACKS, RACKS, 3, Duration.ofMillis(1), timeouts.silence(), Duration.ZERO, 1, timeouts);
+            RACKS, fileNodes, 3, Duration.ofMillis(1), wait, Duration.ZERO, 1, timeouts);
     files = new SimulatedFileService(simulation, knobs, scratch);
     for (Address address : COORDINATORS) {
       var settings =

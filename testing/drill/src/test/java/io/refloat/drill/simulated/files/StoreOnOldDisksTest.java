@@ -307,7 +307,7 @@ class StoreOnOldDisksTest {
         });
   }
 
-  private static void restartCoordinators(StoreOnFileService store) throws IOException {
+  static void restartCoordinators(StoreOnFileService store) throws IOException {
     for (String rack : StoreOnFileService.COORDINATOR_RACKS) {
       store.kill(rack);
     }
@@ -444,7 +444,7 @@ class StoreOnOldDisksTest {
     return holders.getLast();
   }
 
-  private static SegmentId segmentInUse(StoreOnFileService store, String prefix) {
+  static SegmentId segmentInUse(StoreOnFileService store, String prefix) {
     try (SharedStorage storage = store.storage()) {
       return storage.list(prefix, "", 100).stream()
           .map(path -> LookupRequest.newBuilder().setPath(path.name()).build())
@@ -462,7 +462,7 @@ class StoreOnOldDisksTest {
     }
   }
 
-  private static List<FileNodeHost> holdersOf(StoreOnFileService store, SegmentId segment) {
+  static List<FileNodeHost> holdersOf(StoreOnFileService store, SegmentId segment) {
     return store.files().fileNodes.stream()
         .filter(node -> node.pathOf(segment).toFile().length() > 0)
         .toList();

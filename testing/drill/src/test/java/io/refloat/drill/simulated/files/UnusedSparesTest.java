@@ -220,6 +220,54 @@ class UnusedSparesTest {
         });
   }
 
+  /** The spare has two keepers, and the writer is leaving one of them. */
+  @Test
+  void nothingIsAcknowledgedOnTheStrengthOfANoteOnOneDisk() {
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        5,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<Segment> open = it.segmentsOf(LOG);
+          FileNodeHost left = it.node(open.getFirst().getCopies(0).getNode());
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.files().save();
+          }
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          left.kill();
+          var append = writer.append(new byte[1]);
+          it.driver.sleep(SECOND.multipliedBy(5));
+          int acknowledged = append.isDone() ? 6 : 5;
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!node.equals(left)) {
+              node.kill();
+            }
+          }
+          List<FileNodeHost> late =
+              open.stream()
+                  .skip(1)
+                  .filter(spare -> firstCopyOf(it, spare).toFile().length() > 0)
+                  .flatMap(spare -> spare.getCopiesList().stream().skip(1))
+                  .map(copy -> it.node(copy.getNode()))
+                  .toList();
+          it.service.consensus.members().forEach(CatalogHost::start);
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (late.contains(node)) {
+              it.driver.after(SECOND.multipliedBy(12), node::start);
+            } else {
+              node.files().rollBack();
+              node.start();
+            }
+          }
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(acknowledged);
+        });
+  }
+
   private static Path firstCopyOf(RepairScenario it, Segment segment) {
     return it.node(segment.getCopies(0).getNode()).pathOf(SegmentId.of(segment.getId()));
   }
