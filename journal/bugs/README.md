@@ -350,7 +350,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL7, CL8 | [The client's `close` waited for a callback, and pinned callbacks stopped every client](close-waited-for-a-callback.md) | fixed |
 | CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
 | CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
-| CN4 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
+| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
 | ST3 | [A seal on full disks needed room for a whole segment](seal-needed-room-for-a-whole-segment.md) | fixed |
 | ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed |
@@ -377,6 +377,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed |
+| CN13 | [A batch was held to a family that had long been dropped](batch-was-held-to-an-old-guess.md) | fixed |
 | BR2 | [Idempotency tokens made a shard refuse new writes](tokens-crowd-out-new-writes.md) | fixed |
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
 | none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |

@@ -1,6 +1,6 @@
 # A scanner misjudged whether its caller had a page
 
-Id: CN4. Status: fixed, but for one case that no scanner can see.
+Id: CN4, CN12. Status: fixed, but for one case that no scanner can see.
 
 Found by: an independent test of clients at `3267f43f`, which tried to break the fixes of CL2 and CL3 on real processes.
 
@@ -25,6 +25,9 @@ So it does not decide at that moment. **Rows leave the scanner when somebody loo
 A caller who has lost a page finds its rows at the front of the next. One who has kept it looks at it first, and finds them there. A page that has lost its rows fails with `ABORTED`, so none come twice.
 
 That also cured a repeat, which we found by reading: a stage that asked for the next page before it looked at its own got the same page again, if another thread's wait for the stage had timed out.
+
+An independent test of clients at `2e3b458a` found three more ways on real processes (CN12), each after a wait in vain. A stage that only watched for the page's end had it skipped. A stage that was still queued got rows that also came again. And `resultNow` did not count as a wait that succeeded.
+The rule cures the first two, and `resultNow` now counts. `ScannerTest` has each, and they were seen to fail on the old code.
 
 | option | verdict |
 |---|---|

@@ -61,7 +61,7 @@ public final class Callers {
   public static <T> T hashed(Hashes<T> result) {
     return connection() instanceof InetSocketAddress from
         ? result.of(
-            Objects.hash(Long.hashCode(from.getPort() * 0x9E3779B97F4A7C15L), from.getAddress()),
+            Objects.hash(from.getPort() * 0x9E3779B97F4A7C15L, from.getAddress()),
             Objects.hashCode(from.getAddress()),
             AccessControl.caller().map(it -> it.name().hashCode()).orElse(0))
         : result.of(0, 0, 0);

@@ -176,6 +176,15 @@ final class OfferedPage {
       return isDone() ? join() : ifAbsent;
     }
 
+    /** Overrides that of Java 19 and later. */
+    @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"})
+    public T resultNow() {
+      if (!isDone() || isCompletedExceptionally()) {
+        throw new IllegalStateException("it has no result");
+      }
+      return join();
+    }
+
     @Override
     public T get() throws InterruptedException, ExecutionException {
       try {

@@ -8,6 +8,7 @@ import io.refloat.protocol.data.NamedFamilies;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,6 +18,30 @@ import org.junit.jupiter.api.Test;
 class FamilyNewsTest {
   private static final NamedFamilies OLD = familyF(1);
   private static final NamedFamilies NAMESAKE = familyF(2);
+
+  @Test
+  void aBatchIsNotHeldToAFamilyWhoseDropTheMapHadShown() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Server server = ownerOfAll(simulation);
+          server.onChange = change -> answerWith(OLD, change);
+          Table table = server.cluster().table();
+          table.writeAll(List.of(put("a"), put("b")));
+          server.cluster().alter("f", 2);
+          server.node.pause();
+          simulation.driver().sleep(Duration.ofSeconds(1));
+
+          var batch = table.writeAllAsync(List.of(put("a"), put("b")));
+          Server heir = server.cluster().addServer();
+          heir.onChange = change -> answerWith(NAMESAKE, change);
+          simulation.driver().sleep(Duration.ofSeconds(6));
+          server.cluster().assign(1, "", "", heir);
+          batch.forEach(CompletableFuture::join);
+
+          assertThat(heir.changes().getLast().getDroppedFamilies().getNamesList()).isEmpty();
+        });
+  }
 
   @Test
   void everyBatchOfACallLearnsFromTheOneRefusalThatHasTheNames() {
@@ -86,5 +111,11 @@ class FamilyNewsTest {
 
   private static RowChange put(String row) {
     return RowChange.of(row).put("f", "q", "v");
+  }
+
+  private static Outcome answerWith(NamedFamilies families, Change change) {
+    return change.getFamilySet() == families.getFamilySet()
+        ? Outcome.getDefaultInstance()
+        : refused(changed().setFamilies(families));
   }
 }

@@ -32,6 +32,51 @@ class ScannerTest {
       List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
 
   @Test
+  void aPageComesAgainThoughAStageWatchedForItsEndAfterAWaitInVain() {
+    afterGivingUpAPage(
+        scanner -> {
+          var page = scanner.nextPageAsync();
+          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          page.handle((_, _) -> true).join();
+        });
+  }
+
+  @Test
+  void aStageThatWasStillQueuedDoesNotGetRowsThatHaveComeAgain() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var queued = new CompletableFuture<Runnable>();
+          var late = scanner.nextPageAsync().thenApplyAsync(List::copyOf, queued::complete);
+          Runnable work = queued.join();
+          assertThatThrownBy(() -> late.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+
+          var again = scanner.nextPageAsync();
+          work.run();
+
+          assertThat(late).isCompletedExceptionally();
+          assertThat(again.join()).flatMap(ScannerTest::namesOf).containsExactly("a1");
+        });
+  }
+
+  @Test
+  void aPageThatIsTakenByResultNowDoesNotComeAgain() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var page = scanner.nextPageAsync();
+          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          CompletableFuture.allOf(page).join();
+          List<Row> first = page.resultNow();
+
+          assertThat(scanner.nextPageAsync().join()).doesNotContainAnyElementsOf(first);
+        });
+  }
+
+  @Test
   void twoFirstScansOfOnePinnedHandleKeepToTheSameFamilies() {
     Simulation.run(
         1,

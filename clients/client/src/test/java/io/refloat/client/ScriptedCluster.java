@@ -98,6 +98,17 @@ final class ScriptedCluster {
     return new Server(published.getServersCount() + 1);
   }
 
+  /** Publishes that this is the table's only family. */
+  void alter(String family, int id) {
+    news.getSchemaBuilder()
+        .setLastFamilyId(id)
+        .clearFamilies()
+        .addFamiliesBuilder()
+        .setName(family)
+        .setId(id);
+    opened();
+  }
+
   /** The next {@link #assign} is for a new table of the same name. */
   void dropAndCreateTable() {
     published.clearShards();

@@ -3,6 +3,7 @@ package io.refloat.client.routing;
 import io.refloat.protocol.FamilyTokens;
 import io.refloat.protocol.data.DroppedFamilies;
 import io.refloat.protocol.data.NamedFamilies;
+import io.refloat.protocol.table.TableSchema;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -27,6 +28,15 @@ record KnownFamilies(
 
   boolean isNewerThan(KnownFamilies other) {
     return table == other.table && FamilyTokens.isNewer(token, other.token);
+  }
+
+  /** Whether one of them has been dropped. A schema from before a family was made does not say. */
+  boolean isOutdatedBy(TableSchema schema) {
+    return ids.values().stream()
+        .anyMatch(
+            id ->
+                id <= schema.getLastFamilyId()
+                    && schema.getFamiliesList().stream().noneMatch(it -> it.getId() == id));
   }
 
   boolean hasLostAny() {

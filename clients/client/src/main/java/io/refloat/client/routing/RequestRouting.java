@@ -1,8 +1,10 @@
 package io.refloat.client.routing;
 
+import com.google.common.cache.CacheBuilder;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,12 @@ import java.util.Objects;
  * in the router's turns.
  */
 final class RequestRouting {
+  private static final int TABLES_REMEMBERED = 4_096;
+
+  /** What new work guesses, by the id of the table. Safe to use from any thread. */
+  final Map<Long, KnownFamilies> families =
+      CacheBuilder.newBuilder().maximumSize(TABLES_REMEMBERED).<Long, KnownFamilies>build().asMap();
+
   private final OutstandingRequests outstanding;
   private final Map<String, ShardMap> maps;
   private final MapWatches watches;
@@ -163,6 +171,14 @@ final class RequestRouting {
     @Override
     public void displaced(List<Request> requests) {
       requests.forEach(RequestRouting.this::route);
+    }
+
+    @Override
+    public void heard(TableSchema schema) {
+      KnownFamilies known = families.get(schema.getId());
+      if (known != null && known.isOutdatedBy(schema)) {
+        families.remove(schema.getId(), known);
+      }
     }
 
     @Override

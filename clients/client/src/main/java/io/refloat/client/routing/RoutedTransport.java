@@ -1,6 +1,5 @@
 package io.refloat.client.routing;
 
-import com.google.common.cache.CacheBuilder;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -25,20 +24,6 @@ record RoutedTransport(
     @Nullable TablePin pin,
     boolean isAwaited)
     implements RowTransport {
-  private static final int TABLES_REMEMBERED = 4_096;
-
-  RoutedTransport(Router router, Environment environment) {
-    this(
-        router,
-        environment,
-        CacheBuilder.newBuilder()
-            .maximumSize(TABLES_REMEMBERED)
-            .<Long, KnownFamilies>build()
-            .asMap(),
-        null,
-        false);
-  }
-
   /** Work that is part of other work shares its pin. */
   @Override
   public RowTransport pinned(long tableId) {

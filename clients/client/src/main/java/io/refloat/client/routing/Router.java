@@ -77,7 +77,7 @@ public final class Router implements AutoCloseable {
   }
 
   public RowTransport transport() {
-    return new RoutedTransport(this, environment);
+    return new RoutedTransport(this, environment, routing.families, null, false);
   }
 
   /** See {@code RefloatClient.showCallersClock}. */

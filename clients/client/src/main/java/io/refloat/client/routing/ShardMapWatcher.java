@@ -7,6 +7,7 @@ import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,9 @@ final class ShardMapWatcher {
     long nextNumber();
 
     void displaced(List<Request> requests);
+
+    /** Called outside any turn. */
+    void heard(TableSchema schema);
 
     /** This client may not read rows. */
     void denied(ShardMap map);
@@ -83,6 +87,7 @@ final class ShardMapWatcher {
 
   private void apply(long askedBelow, MapUpdate news) {
     try {
+      listener.heard(news.schema());
       map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
     } catch (RuntimeException | Error e) {
       failed(askedBelow, Status.Code.INTERNAL);

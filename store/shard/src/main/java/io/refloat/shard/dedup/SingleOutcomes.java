@@ -133,7 +133,9 @@ final class SingleOutcomes {
   }
 
   private ByteBuffer emptied(ByteBuffer filled) {
-    keep(Arrays.copyOf(filled.array(), filled.position()));
+    var chunk = new byte[filled.position()];
+    filled.get(0, chunk);
+    keep(chunk);
     return filled.clear();
   }
 
