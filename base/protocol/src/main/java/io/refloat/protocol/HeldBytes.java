@@ -1,7 +1,6 @@
 package io.refloat.protocol;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +118,10 @@ class HeldBytes {
       return oldest.getKey();
     }
     Object most = Collections.max(bytesByMachine.entrySet(), Map.Entry.comparingByValue()).getKey();
-    return Iterables.find(oldestFirst.entrySet(), it -> it.getValue().machine.equals(most))
+    return oldestFirst.entrySet().stream()
+        .filter(it -> it.getValue().machine.equals(most))
+        .findFirst()
+        .orElseThrow()
         .getKey();
   }
 
