@@ -56,7 +56,7 @@ class AttendedOperationsTest {
           Table table = cluster.create("t", 1);
           long hold = cluster.client.admin().submit(holdTable("t"));
           var proxy = new Proxy(cluster);
-          proxy.truncateWithin(ofSeconds(600));
+          proxy.truncateWithin(Duration.ofMinutes(10));
           cluster.sleep(ofSeconds(20));
           if (proxyDies) {
             proxy.node.kill();
