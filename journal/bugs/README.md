@@ -358,7 +358,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT4 | [One place that hung kept every lane for copies](hung-place-kept-every-lane.md) | fixed |
 | OT5 | [The mark of a failed scan became part of a row's key](failed-scans-mark-became-a-key.md) | fixed |
 | OT6 | [A backup that failed in an unmounted folder kept its name](unmounted-folder-passed-for-a-discard.md) | fixed |
-| OT7 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
+| OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
 | DA7 | [Patterns within the documented limits were refused](patterns-within-the-limits-were-refused.md) | fixed |
 | AS8 | [The end of a stream overtook the calls that waited on it](streams-end-overtook-its-frames.md) | fixed |
 | SN15 | [An operation kept healthy shards closed until its deadline](healthy-shards-stayed-closed.md) | fixed |
@@ -408,3 +408,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
+| OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
+| OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
+| OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
+| OT10, UN1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed |

@@ -1,6 +1,6 @@
 # The room on three file nodes was overrated by half
 
-Id: OT7. Status: fixed.
+Id: OT7, UN2, UN3. Status: fixed.
 
 Found by: an independent test of the operator's tools at `3267f43f`, which tried to break the fixes of backups and commands on real processes.
 
@@ -16,12 +16,20 @@ The fix of BK4 divided three nodes' room by two, since two copies suffice. But e
 
 With three nodes or fewer, the room is that of the second roomiest. To divide by three would refuse a restore that fits on two.
 
-On HDFS the room is still halved whatever the replication, so a restore that does not fit can be admitted there. It is then rolled back.
+A second test, at `2e3b458a`, read the same mistake in three more places. Tests then showed each.
+
+| id | cause | fix |
+|---|---|---|
+| OT7 | On HDFS the room was halved whatever the replication | It is divided by the replication. With no DataNode to spare, one that will fill early counts for part of a copy |
+| UN2 | With four file nodes or more the sum was divided by three, though one roomy node takes only one copy | The nodes other than the roomiest must take two copies, and those other than the two roomiest one |
+| UN3 | Restores that ran together were each admitted against the same room | `RoomClaims` subtracts what the others have yet to copy |
+
+The file service's estimate still ignores racks. Claims are not stored, so a restore that is admitted just after a takeover may miss that of one which is still reading its manifest.
 
 ## Tests
 
-`RoomSurveyTest` was seen to fail without the fix.
+`RoomSurveyTest`, `HdfsRacksTest.theRoomForFilesAllowsForThreeCopies` and `BackupLimitsTest.twoRestoresAreNotPromisedTheSameRoom` were seen to fail without the fixes.
 
 ## Cost
 
-None.
+A batch that is being copied counts twice, so a second restore that would only just fit may be refused until the first has ended.

@@ -4,6 +4,7 @@ import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLU
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY;
 
 import io.refloat.environment.Environment;
+import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 import java.io.FileNotFoundException;
@@ -40,6 +41,9 @@ final class HdfsSpace implements AutoCloseable {
   private static final Duration EVERY = Duration.ofSeconds(1);
   private static final long LEAST_RESERVE_BYTES = 2L << 30;
 
+  /** Nothing is acknowledged with fewer. */
+  private static final int LEAST_COPIES = 2;
+
   /** Nobody knows here how many servers will flush, so near the reserve each keeps little. */
   private static final long UNFLUSHED_WHEN_TIGHT = 32 << 20;
 
@@ -49,7 +53,9 @@ final class HdfsSpace implements AutoCloseable {
   private static final Comparator<Room> TIGHTEST_FIRST =
       Comparator.comparingDouble(it -> (double) it.remaining / it.reserve());
 
+  private final StoreRoot root;
   private final DFSClient client;
+  private final MissingDataNodes missing;
   private final String folder;
   private final long keptByEachVolume;
   private final Environment environment;
@@ -60,7 +66,10 @@ final class HdfsSpace implements AutoCloseable {
   // Only for that thread.
   private Optional<Room> listed = Optional.empty();
   private long listedNanos;
-  private long remainingWhenListed;
+  private Room sumWhenListed = new Room(0, 0);
+  private boolean knewStoreWhenListed;
+  private boolean lacksNodes;
+  private double copies = LEAST_COPIES;
 
   /** Both count every copy. */
   record Room(long remaining, long capacity) {
@@ -73,19 +82,21 @@ final class HdfsSpace implements AutoCloseable {
     }
   }
 
-  HdfsSpace(DFSClient client, String folder, Configuration configuration, Environment environment) {
+  HdfsSpace(StoreRoot root, String folder, Configuration configuration, Environment environment) {
     this.keptByEachVolume =
         configuration.getLongBytes(
             DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
             DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
     this.listedNanos = environment.nanos() - LIST_EVERY.toNanos();
-    this.client = client;
+    this.root = root;
+    this.client = root.tree().client();
+    this.missing = new MissingDataNodes(root, environment);
     this.folder = folder;
     this.environment = environment;
     this.thread = environment.start("hdfs-space", this::askUntilInterrupted);
   }
 
-  /** For files of two copies, which is the fewest that are acknowledged. */
+  /** For files, with as many copies as they will get. */
   long roomBytes() {
     return roomBytes;
   }
@@ -137,10 +148,7 @@ final class HdfsSpace implements AutoCloseable {
   static Room usable(
       List<DatanodeStorageReport> reports, Set<StorageType> types, long keptByEachVolume) {
     List<DatanodeStorageReport> serving =
-        reports.stream()
-            .filter(
-                it -> it.getDatanodeInfo().isInService() && it.getDatanodeInfo().getCapacity() > 0)
-            .toList();
+        reports.stream().filter(it -> MissingDataNodes.serves(it.getDatanodeInfo())).toList();
     boolean byRack =
         serving.stream().map(it -> it.getDatanodeInfo().getNetworkLocation()).distinct().count()
             >= 3;
@@ -171,6 +179,25 @@ final class HdfsSpace implements AutoCloseable {
     return Collections.min(List.of(all, others), TIGHTEST_FIRST);
   }
 
+  /**
+   * How many copies a new block gets on average. With no DataNode to spare, each takes a copy of
+   * everything until it is full, and writing ends when the second roomiest is.
+   */
+  static double copiesAmong(List<DatanodeStorageReport> reports, int replication) {
+    List<Long> rooms =
+        reports.stream()
+            .map(DatanodeStorageReport::getDatanodeInfo)
+            .filter(MissingDataNodes::serves)
+            .map(it -> Math.max(it.getRemaining(), 1))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    if (rooms.size() > replication || rooms.size() < LEAST_COPIES) {
+      return replication;
+    }
+    long written = rooms.get(LEAST_COPIES - 1);
+    return rooms.stream().mapToDouble(it -> Math.min((double) it / written, 1)).sum();
+  }
+
   @Override
   public void close() {
     thread.interrupt();
@@ -191,10 +218,17 @@ final class HdfsSpace implements AutoCloseable {
     Room last = listed.orElse(sum);
     long step = Math.max(last.remaining, last.reserve()) / 8;
     if (environment.since(listedNanos).compareTo(LIST_EVERY) >= 0
-        || Math.abs(sum.remaining - remainingWhenListed) > step) {
+        || MissingDataNodes.differ(sum.capacity, sumWhenListed.capacity)
+        || root.isFound() != knewStoreWhenListed
+        || Math.abs(sum.remaining - sumWhenListed.remaining) > step) {
+      boolean knowsStore = root.isFound();
+      // Asked on both sides of the list, since a node may come or go meanwhile.
+      boolean lacked = missing.areAny();
       listed = list().filter(room -> room.capacity > 0);
+      lacksNodes = missing.areAny() || lacked;
       listedNanos = environment.nanos();
-      remainingWhenListed = sum.remaining;
+      sumWhenListed = sum;
+      knewStoreWhenListed = knowsStore;
     }
   }
 
@@ -202,6 +236,7 @@ final class HdfsSpace implements AutoCloseable {
   private Optional<Room> list() throws IOException {
     try {
       var reports = client.getDatanodeStorageReport(DatanodeReportType.LIVE);
+      copies = copiesAmong(List.of(reports), client.getConf().getDefaultReplication());
       return Optional.of(usableByFolder(List.of(reports)));
     } catch (RemoteException e) {
       if (AccessControlException.class.getName().equals(e.getClassName())) {
@@ -231,13 +266,15 @@ final class HdfsSpace implements AutoCloseable {
       var sum = new Room(status.getRemaining(), status.getCapacity());
       listIfDue(sum);
       Room room = listed.orElse(sum);
-      StorageSpace now = of(room.remaining, room.capacity);
+      StorageSpace now = of(room.remaining, room.capacity).lackingNodes(lacksNodes);
       if (now.level() != space.level()) {
         log.warn("Shared storage is now {}", now.level());
       }
       space = now;
       roomBytes =
-          room.capacity == 0 ? Long.MAX_VALUE : Math.max(room.remaining - room.reserve(), 0) / 2;
+          room.capacity == 0
+              ? Long.MAX_VALUE
+              : (long) (Math.max(room.remaining - room.reserve(), 0) / copies);
     } catch (IOException e) {
       // The last answer stands. Callers that need the NameNode find out for themselves.
     }

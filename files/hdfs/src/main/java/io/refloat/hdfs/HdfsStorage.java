@@ -90,7 +90,7 @@ public final class HdfsStorage implements SharedStorage {
             () -> HdfsTree.of(new DFSClient(address, configuration), configuration, environment));
     this.root = new StoreRoot(tree, environment, address, folder);
     this.counters = new GenerationCounters(root);
-    this.space = new HdfsSpace(tree.client(), folder, configuration, environment);
+    this.space = new HdfsSpace(root, folder, configuration, environment);
     this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.startupCheck =
         new StartupCheck(root, folder, new TrialFence(root, recovery, environment, THREADS));

@@ -31,6 +31,45 @@ class HdfsRacksTest {
       Map.of("dfs.namenode.redundancy.interval.seconds", "1h");
 
   @Test
+  void dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "a2", "b1", "c1"), NO_REPAIR);
+        SharedStorage storage = hdfs.connect()) {
+      commit(storage, "file");
+      awaitMeasured(storage);
+      assertThat(storage.space().lacksNodes()).isFalse();
+
+      hdfs.stop(List.of("a2"));
+      hdfs.restartNameNode();
+      await().atMost(TestHdfs.PATIENCE).until(() -> storage.space().lacksNodes());
+      hdfs.start(List.of("a2"));
+      await().atMost(TestHdfs.PATIENCE).until(() -> !storage.space().lacksNodes());
+
+      hdfs.stop(List.of("c1"));
+      hdfs.restartNameNode();
+      try (SharedStorage newcomer = hdfs.connect()) {
+        assertThat(newcomer.clusterId()).isEqualTo(storage.clusterId());
+        await().atMost(TestHdfs.PATIENCE).until(() -> newcomer.space().lacksNodes());
+      }
+    }
+  }
+
+  @Test
+  void theRoomForFilesAllowsForThreeCopies(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), NO_REPAIR);
+        var client = hdfs.hadoopClient();
+        SharedStorage storage = hdfs.connect()) {
+      await()
+          .atMost(TestHdfs.PATIENCE)
+          .until(() -> storage.measureRoom() <= client.getDiskStatus().getRemaining() / 3);
+    }
+  }
+
+  private static void awaitMeasured(SharedStorage storage) {
+    await().atMost(TestHdfs.PATIENCE).until(() -> storage.measureRoom() < Long.MAX_VALUE);
+  }
+
+  @Test
   void onceThreeRacksHaveBeenSeenNothingIsAcknowledgedFromOne(@TempDir Path disks)
       throws IOException {
     try (var hdfs = new TestHdfs(disks, FIRST_RACK, NO_REPAIR)) {

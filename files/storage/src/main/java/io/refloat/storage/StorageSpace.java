@@ -8,9 +8,11 @@ package io.refloat.storage;
  *     will fit even if the storage fills up meanwhile
  * @param detail tells an operator which disks are full; empty if none is
  * @param isForWantOfNodes there would be more room if the nodes that are away came back
+ * @param lacksNodes nodes are away, whose room is missed or whose copies may be made again on
+ *     others
  */
 public record StorageSpace(
-    Level level, long unflushedBytes, String detail, boolean isForWantOfNodes) {
+    Level level, long unflushedBytes, String detail, boolean isForWantOfNodes, boolean lacksNodes) {
   /** Far from full. */
   public static final StorageSpace AMPLE = new StorageSpace(Level.AVAILABLE, Long.MAX_VALUE, "");
 
@@ -27,7 +29,12 @@ public record StorageSpace(
   }
 
   public StorageSpace(Level level, long unflushedBytes, String detail) {
-    this(level, unflushedBytes, detail, false);
+    this(level, unflushedBytes, detail, false, false);
+  }
+
+  /** The same room, with nodes away or not. */
+  public StorageSpace lackingNodes(boolean lacks) {
+    return new StorageSpace(level, unflushedBytes, detail, isForWantOfNodes, lacks);
   }
 
   /** Whether so little is left that servers keep their logs short. */

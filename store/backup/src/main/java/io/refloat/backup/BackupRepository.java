@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -113,6 +116,7 @@ public final class BackupRepository implements Closeable {
   /** Takes a name. Of two attempts that race for it, neither may get it. Idempotent. */
   public void begin(BackupId id, BackupHeader header) throws IOException {
     store.prepare();
+    clearLeftovers();
     requireNoRival(id, attemptsAt(id.name()));
     objects.writeMessage(id.headerKey(), header);
     if (header.getClusterVersion() >= ClusterVersion.V9.number()) {
@@ -163,6 +167,7 @@ public final class BackupRepository implements Closeable {
     if (attempts.isEmpty()) {
       throw unknown(name);
     }
+    clearLeftovers();
     for (BackupId id : attempts) {
       discard(id);
     }
@@ -171,17 +176,18 @@ public final class BackupRepository implements Closeable {
   /** The same for one attempt, which need not have begun. Says whether it was there. */
   public boolean discard(BackupId id) throws IOException {
     boolean wasThere = store.size(id.headerKey()).isPresent();
-    store.delete(id.indexKey());
     store.delete(id.manifestKey());
     store.delete(id.headerKey());
+    store.delete(id.indexKey()); // last, since it says whose the others are
     return wasThere;
   }
 
   /** Deletes the files that no backup needs, and returns how many there were. */
   public int prune() throws IOException {
+    clearLeftovers();
+
     // Listed first, so that none belongs to a backup that begins later.
-    var unused = new HashSet<>(store.list(BackupId.FILES).keySet());
-    unused.removeIf(key -> !BackupId.isFileOrDraft(key));
+    Set<String> unused = stored(BackupId::isFileOrDraft);
     // One that begins amid a listing may share the files of one that is deleted amid it. And a
     // place that is away looks empty, so it must be seen to be there between two listings.
     var counted = new HashSet<BackupId>();
@@ -244,6 +250,43 @@ public final class BackupRepository implements Closeable {
     }
   }
 
+  private Set<String> stored(Predicate<String> kind) throws IOException {
+    return store.list(BackupId.FILES).keySet().stream()
+        .filter(kind)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /**
+   * A build of before version 9 deletes all of a backup but its entry in the index. Such an entry
+   * may also be of one whose records are mislaid, so it stays while any file could be that one's.
+   */
+  private void clearLeftovers() throws IOException {
+    Set<String> keys = records();
+    var others = new ArrayList<BackupId>();
+    var bare = new ArrayList<BackupId>();
+    for (BackupId id : attemptsAmong(keys)) {
+      boolean hasHeader = keys.contains(id.headerKey()) || store.size(id.headerKey()).isPresent();
+      (hasHeader || isFinished(id) ? others : bare).add(id);
+    }
+    if (!bare.isEmpty() && accountForEveryFile(others)) {
+      for (BackupId id : bare) {
+        store.delete(id.indexKey());
+      }
+    }
+  }
+
+  private boolean accountForEveryFile(List<BackupId> backups) throws IOException {
+    Set<String> files = stored(BackupId::isFile);
+    for (BackupId id : backups) {
+      try {
+        manifest(id).getFilesList().forEach(file -> files.remove(file.getKey()));
+      } catch (BackupException | IOException _) {
+        // One that is unfinished or unreadable accounts for none.
+      }
+    }
+    return files.isEmpty();
+  }
+
   /** Says whether the place lists any backup that had not been counted. */
   private boolean spareFilesOfFurtherBackups(Set<BackupId> counted, Set<String> unused)
       throws IOException {
@@ -296,8 +339,20 @@ public final class BackupRepository implements Closeable {
     return keys;
   }
 
+  /** The index has the true name. A place that ignores case may list a namesake's folder. */
   private static List<BackupId> attemptsAmong(Set<String> keys) {
-    return keys.stream().sorted().map(BackupId::of).flatMap(Optional::stream).distinct().toList();
+    var byAttempt = new LinkedHashMap<String, BackupId>();
+    keys.stream()
+        .sorted()
+        .map(BackupId::of)
+        .flatMap(Optional::stream)
+        .forEach(
+            id ->
+                byAttempt.merge(
+                    id.attempt() + id.name().toLowerCase(Locale.ROOT),
+                    id,
+                    (first, next) -> keys.contains(first.indexKey()) ? first : next));
+    return List.copyOf(byAttempt.values());
   }
 
   private static BackupException unknown(String name) {

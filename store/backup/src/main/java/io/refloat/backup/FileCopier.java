@@ -1,7 +1,6 @@
 package io.refloat.backup;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.MapMaker;
 import io.grpc.Status;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Deadline;
@@ -23,9 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,7 @@ public final class FileCopier {
   private final VersionGate version;
   private final Environment environment;
   private final Throttle throttle;
-  private final Semaphore freeLanes = new Semaphore(FILES_OF_A_SERVER, true);
+  private final CopyLanes lanes;
   private final Map<CopyFilesRequest, Batch> running = new ConcurrentHashMap<>();
 
   /** For each recent operation, by what its batches have in common. */
@@ -61,15 +60,13 @@ public final class FileCopier {
           .<CopyFilesRequest, Throttle>build()
           .asMap();
 
-  /** No place gets every lane, since one that hangs or crawls would keep them. */
-  private final Map<String, Semaphore> lanesOfPlaces = new MapMaker().weakValues().makeMap();
-
   private record Batch(CompletableFuture<CopyFilesReply> reply, Deadline wanted) {}
 
   public FileCopier(SharedStorage storage, VersionGate version, Environment environment) {
     this.version = version;
     this.storage = storage;
     this.environment = environment;
+    lanes = new CopyLanes(FILES_OF_A_SERVER, environment);
     throttle = new Throttle(environment, Duration.ZERO);
   }
 
@@ -108,13 +105,16 @@ public final class FileCopier {
           paces.computeIfAbsent(
               request.toBuilder().clearFiles().build(),
               _ -> new Throttle(environment, Duration.ZERO));
-      var copy = new FileCopy(storage, repository, id, bytes -> pace(request, own, bytes));
       reply.addAllFiles(
           copyEach(
               request.getFilesList(),
-              lanesOfPlaces.computeIfAbsent(
-                  request.getWhere(), _ -> new Semaphore(FILES_OF_A_SERVER - 1, true)),
-              file -> request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt)));
+              file -> {
+                try (CopyLanes.Lane lane = lanes.take(request.getWhere())) {
+                  IntConsumer pace = bytes -> pace(request, own, bytes);
+                  var copy = new FileCopy(storage, repository, id, pace.andThen(_ -> lane.moved()));
+                  return request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt);
+                }
+              }));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
       throw status.withDescription(BackupException.describe(e)).asRuntimeException();
@@ -129,35 +129,27 @@ public final class FileCopier {
   /**
    * A small file costs mostly round trips and syncs. Returns or throws once every copy has ended.
    */
-  private List<BackupFile> copyEach(List<BackupFile> files, Semaphore lanesOfPlace, Copy copy)
-      throws IOException {
+  private List<BackupFile> copyEach(List<BackupFile> files, Copy copy) throws IOException {
     var copied = new BackupFile[files.size()];
     var next = new AtomicInteger();
     var failure = new AtomicReference<@Nullable Exception>();
-    Runnable lane =
+    Runnable worker =
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
-              lanesOfPlace.acquireUninterruptibly();
-              freeLanes.acquireUninterruptibly();
-              try {
-                copied[i] = copy.of(files.get(i));
-              } finally {
-                freeLanes.release();
-                lanesOfPlace.release();
-              }
+              copied[i] = copy.of(files.get(i));
             }
           } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);
           }
         };
-    var lanes = new CompletableFuture<?>[Math.min(FILES_OF_A_BATCH, files.size())];
+    var workers = new CompletableFuture<?>[Math.min(FILES_OF_A_BATCH, files.size())];
     Arrays.setAll(
-        lanes,
+        workers,
         _ ->
             CompletableFuture.runAsync(
-                lane, work -> environment.startDedicated("copy-file", work)));
-    CompletableFuture.allOf(lanes).join();
+                worker, work -> environment.startDedicated("copy-file", work)));
+    CompletableFuture.allOf(workers).join();
     return switch (failure.get()) {
       case null -> List.of(copied);
       case IOException e -> throw e;

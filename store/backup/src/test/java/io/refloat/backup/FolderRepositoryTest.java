@@ -10,6 +10,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,35 @@ class FolderRepositoryTest extends RepositoryContract {
   @Override
   protected String newPlace() throws IOException {
     return Files.createTempDirectory(scratch, "with space ").resolve("new").toString();
+  }
+
+  @Test
+  void namesThatDifferByCaseStayApartInAFolderThatIgnoresIt() throws IOException {
+    BackupId upper = backUp("Monday", stored("sorted/1/1", 100));
+    BackupId lower = backUp("monday", stored("sorted/1/2", 100));
+    var folding =
+        new BackupRepository(
+            new ForwardingStore(repository.objects().store()) {
+              @Override
+              public Map<String, Long> list(String folder) throws IOException {
+                var listed = new HashMap<>(super.list(folder));
+                listed.keySet().removeIf(key -> key.startsWith(upper.folder()));
+                return listed;
+              }
+            });
+    Path shared = Path.of(where, lower.folder());
+    for (String key : List.of(upper.headerKey(), upper.manifestKey())) {
+      Files.move(Path.of(where, key), Path.of(where, key.replace("Monday", "monday")));
+    }
+    Files.delete(Path.of(where, upper.folder()));
+    Files.createSymbolicLink(Path.of(where, upper.folder()), shared);
+
+    BackupId found = folding.find("monday").id();
+    folding.delete("monday");
+
+    assertThat(folding.verify(upper, _ -> {})).isEmpty();
+    assertThat(found).isEqualTo(lower);
+    assertThat(folding.prune()).isOne();
   }
 
   @Test

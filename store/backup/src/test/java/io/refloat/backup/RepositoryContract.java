@@ -73,6 +73,25 @@ public abstract class RepositoryContract {
     repository.close();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"prune", "create", "delete"})
+  public final void whatAnOlderBuildsDeleteLeavesStopsNothing(String next) throws IOException {
+    BackupId other = backUp("other", stored("sorted/1/1", 100));
+    BackupId id = backUp("monday", stored("sorted/1/2", 100));
+    for (String key : List.of(fileOf(id, 0).getKey(), id.manifestKey(), id.headerKey())) {
+      repository.objects().store().delete(key);
+    }
+
+    switch (next) {
+      case "create" -> backUp("monday", fileOf(other, 0));
+      case "delete" -> repository.delete("other");
+      default -> {}
+    }
+
+    assertThat(repository.prune()).isEqualTo(next.equals("delete") ? 1 : 0);
+    assertThat(repository.list()).extracting(Entry::id).doesNotContain(id);
+  }
+
   @Test
   public final void copiesThatHangForOnePlaceHoldUpNoOther() throws Exception {
     var hang = new CountDownLatch(1);

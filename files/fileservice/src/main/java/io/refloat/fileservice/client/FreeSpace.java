@@ -93,7 +93,14 @@ final class FreeSpace {
     boolean isForWantOfNodes =
         levelAmong(all).compareTo(level) < 0
             || (unflushed != Long.MAX_VALUE && unflushedBytes(all) == Long.MAX_VALUE);
-    space = new StorageSpace(level, unflushed, describe(working), isForWantOfNodes);
+    boolean mayBeRepairing = all.size() > Math.max(working.size(), COPIES);
+    space =
+        new StorageSpace(
+            level,
+            unflushed,
+            describe(working),
+            isForWantOfNodes,
+            isForWantOfNodes || mayBeRepairing);
     // Not if every segment would need it, which would pour new data into one node's reserve.
     lendsReserves = space.isFull() || working.size() > COPIES;
     // A log cannot wait until a silent node is given up. Refusing writes can, and should.

@@ -22,7 +22,13 @@ record RoomSurvey(NodeDirectory nodes) {
       return Long.MAX_VALUE;
     }
     if (rooms.size() > COPIES) {
-      return (long) (rooms.stream().mapToDouble(it -> it).sum() / COPIES);
+      // The roomiest few take one copy each at most, and the rest must take the other copies.
+      double least = Double.POSITIVE_INFINITY;
+      for (int few = 0; few < COPIES; few++) {
+        double rest = rooms.stream().mapToDouble(it -> it).sorted().limit(rooms.size() - few).sum();
+        least = Math.min(least, rest / (COPIES - few));
+      }
+      return (long) least;
     }
     // Each takes a copy of everything, until too few are left.
     return rooms.stream().sorted().toList().get(Math.max(rooms.size() - MIN_COPIES, 0)).longValue();

@@ -22,6 +22,18 @@ class FullDisksTest extends FaultScenario {
   private static final int MIB = 1 << 20;
 
   @Test
+  void nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies() {
+    LocalFileService service = start(4, 1);
+    FileService storage = service.connect();
+
+    service.nodes().getLast().close();
+    service.nodes().subList(0, 3).forEach(node -> node.disk().leaveFree(80 * MIB));
+    await().atMost(PATIENCE).until(() -> storage.space().detail().startsWith("3 of 3"));
+
+    assertThat(storage.space().lacksNodes()).isTrue();
+  }
+
+  @Test
   void twoFullNodesAmongManyStopNothingAndKeepTheirReserves() {
     LocalFileService service = start(3, 2);
     List<LocalNode> full = service.nodes().subList(0, 2);

@@ -7,6 +7,12 @@ import org.junit.jupiter.api.Test;
 
 class RoomSurveyTest {
   @Test
+  void aRoomyNodeTakesOnlyOneCopy() {
+    assertThat(RoomSurvey.roomOf(List.of(100.0, 9000.0, 100.0, 100.0))).isEqualTo(150);
+    assertThat(RoomSurvey.roomOf(List.of(100.0, 9000.0, 9000.0, 100.0))).isEqualTo(200);
+  }
+
+  @Test
   void threeNodesEachTakeACopyUntilTwoAreFull() {
     assertThat(RoomSurvey.roomOf(List.of(150.0, 150.0, 150.0))).isEqualTo(150);
     assertThat(RoomSurvey.roomOf(List.of(0.0, 900.0, 150.0))).isEqualTo(150);

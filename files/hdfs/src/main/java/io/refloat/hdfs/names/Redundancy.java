@@ -70,10 +70,24 @@ public final class Redundancy {
     }
   }
 
-  private void lookForRacks() throws IOException {
+  /** Whether a rack that the store has recorded has none of these. */
+  public boolean missesRack(List<DatanodeInfo> nodes) throws IOException {
+    readRacks();
+    return !nodes.stream().map(Redundancy::entryOf).toList().containsAll(racks);
+  }
+
+  private static String entryOf(DatanodeInfo node) {
+    return URLEncoder.encode(rackOf(node), UTF_8);
+  }
+
+  private void readRacks() throws IOException {
     for (HdfsFileStatus entry : root.tree().list(root.racks()).orElse(List.of())) {
       racks.add(entry.getLocalName());
     }
+  }
+
+  private void lookForRacks() throws IOException {
+    readRacks();
     if (racks.size() < RACKS_TO_INSIST) {
       record(root.tree().dataNodes(DatanodeReportType.ALL));
     }
@@ -81,7 +95,7 @@ public final class Redundancy {
 
   private void record(List<DatanodeInfo> nodes) throws IOException {
     for (DatanodeInfo node : nodes) {
-      String rack = URLEncoder.encode(rackOf(node), UTF_8);
+      String rack = entryOf(node);
       // The NameNode also gives the default to DataNodes that it has never heard from.
       if (racks.size() < RACKS_TO_INSIST
           && !racks.contains(rack)

@@ -75,6 +75,11 @@ public final class StoreRoot {
     return clusterId;
   }
 
+  /** Whether {@link #clusterId} has been learnt, so that asking for it makes no store. */
+  public boolean isFound() {
+    return clusterId != 0;
+  }
+
   /** What has this name, if anything does. */
   public Optional<HdfsFileStatus> find(StoragePath name) throws IOException {
     Optional<HdfsFileStatus> found = tree.stat(pathOf(name));

@@ -13,6 +13,11 @@ final class Capacity {
   private long total = Long.MAX_VALUE;
   private long used;
   private long takenByOthers;
+  private boolean lacksNodes;
+
+  synchronized void setLacksNodes(boolean lacks) {
+    lacksNodes = lacks;
+  }
 
   synchronized void set(long bytes) {
     total = bytes;
@@ -38,6 +43,10 @@ final class Capacity {
   }
 
   synchronized StorageSpace space() {
+    return ofWhatIsFree().lackingNodes(lacksNodes);
+  }
+
+  private StorageSpace ofWhatIsFree() {
     long free = free();
     if (free > 2 * reserve()) {
       return StorageSpace.AMPLE;

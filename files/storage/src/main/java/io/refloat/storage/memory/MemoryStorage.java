@@ -86,6 +86,11 @@ public final class MemoryStorage implements SharedStorage {
     contents.capacity().leaveFree(bytes);
   }
 
+  /** Has it say that some of its nodes are away, or that all are back. */
+  public void setLacksNodes(boolean lacks) {
+    contents.capacity().setLacksNodes(lacks);
+  }
+
   /** The size of all its files and logs. */
   public long usedBytes() {
     return contents.capacity().used();

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Copies a backup into the cluster, as a snapshot. It may be run again from any point. */
-record SnapshotImport(TransferContext context, BackupRepository repository) {
+record SnapshotImport(TransferContext context, BackupRepository repository, RoomClaims claims) {
   private static final int RECORD_BYTES = 1 << 20;
 
   void run() throws IOException, InterruptedException {
@@ -38,6 +38,7 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
             .epoch();
 
     var restored = RestoredManifest.of(manifest, context.order().snapshot(), epoch);
+    claims.claim(context.operation(), CopyDispatcher.bytesOf(restored.files()));
     context.copy(id, restored.files());
     record(restored.head(), restored.parts(), epoch);
   }
@@ -50,15 +51,7 @@ record SnapshotImport(TransferContext context, BackupRepository repository) {
           "the backup is of cluster version %d, and this cluster is at %d; upgrade it first"
               .formatted(backup.header().getClusterVersion(), active));
     }
-    long room = context.term().storage().measureRoom();
-    if (backup.header().getBytes() > room) {
-      throw new BackupException(
-          "the backup has "
-              + (backup.header().getBytes() >> 20)
-              + " MiB, and storage has room for "
-              + (room >> 20)
-              + "; drop a table, or add space");
-    }
+    claims.admit(context, backup.header().getBytes());
     return backup.id();
   }
 

@@ -30,6 +30,7 @@ public final class TransferRunner {
   private static final int AT_ONCE = 4;
 
   private final Term term;
+  private final RoomClaims claims = new RoomClaims();
   private final Set<Long> known = new HashSet<>();
 
   /** The first few of each list are running. Both are guarded by this. */
@@ -122,7 +123,7 @@ public final class TransferRunner {
     while (true) {
       try (BackupRepository repository = context.order().where().open()) {
         if (context.order().restore()) {
-          new SnapshotImport(context, repository).run();
+          new SnapshotImport(context, repository, claims).run();
         } else {
           new SnapshotExport(context, repository).run();
         }

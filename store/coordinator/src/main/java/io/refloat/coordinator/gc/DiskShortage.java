@@ -29,9 +29,6 @@ final class DiskShortage {
    */
   private static final Duration LASTING_IF_FULL = Duration.ofSeconds(20);
 
-  /** Enough for a machine to restart. */
-  private static final Duration LASTING_WITHOUT_NODES = Duration.ofMinutes(30);
-
   /** A snapshot that takes this long on full disks waits for a flush that has no room. */
   private static final Duration STALLED = Duration.ofSeconds(5);
 
@@ -44,6 +41,7 @@ final class DiskShortage {
   /** Those below this part of the average stay, and hold no more than that part together. */
   private static final int NEGLIGIBLE = 10;
 
+  private final AbsenceGrace grace = new AbsenceGrace();
   private Duration shortSince = Duration.ZERO;
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
@@ -53,7 +51,7 @@ final class DiskShortage {
     if (!wasShort) {
       shortSince = now;
     }
-    wasShort = space.isShort() || space.isFull();
+    wasShort = !grace.excuses(space, now) && (space.isShort() || space.isFull());
     Collection<Snapshot> kept = state.snapshots().forUndo();
     if (!wasShort
         || kept.isEmpty()
@@ -70,10 +68,12 @@ final class DiskShortage {
     return due;
   }
 
+  /** Whether no flush has room, and no node's absence may be the reason. */
+  boolean rulesOutFlushes(StorageSpace space, Duration now) {
+    return !grace.excuses(space, now) && space.level() == StorageSpace.Level.EXHAUSTED;
+  }
+
   private static Duration patienceWith(StorageSpace space) {
-    if (space.isForWantOfNodes()) {
-      return LASTING_WITHOUT_NODES;
-    }
     return space.isFull() ? LASTING_IF_FULL : LASTING;
   }
 

@@ -70,8 +70,7 @@ public final class UndoExpiry {
 
   /** A drop on exhausted disks waits for no flush, since there is no room for one. */
   public void begun(Transaction<ClusterState, ClusterChange, Effect> transaction, String name) {
-    StorageSpace space = term.storage().space();
-    if (space.level() == StorageSpace.Level.EXHAUSTED && !space.isForWantOfNodes()) {
+    if (shortage.rulesOutFlushes(term.storage().space(), transaction.clock())) {
       List<Snapshot> unflushed =
           transaction.state().snapshots().named(name).stream()
               .filter(it -> it.head().isForUndo() && !it.isComplete())

@@ -9,6 +9,7 @@ import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
+import io.refloat.procedure.View;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,6 +48,22 @@ public record CreateBackup(TransferOrder order, int percent) implements Snapshot
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
     return Refusal.unlessTableExists(state, order.table());
+  }
+
+  /** If it waited for its twin's copying, its table's other operations would wait behind it. */
+  @Override
+  public Optional<Refusal> refusalOnArrival(View<ClusterState> view) {
+    boolean hasTwin =
+        order.freesTable() && !view.areFree(List.of(Locks.snapshot(order.snapshot()).exclusive()));
+    return refusal(view.state())
+        .or(
+            () ->
+                Refusal.when(
+                    hasTwin,
+                    Refusal.Kind.ALREADY_EXISTS,
+                    "backup '"
+                        + order.backup()
+                        + "' already exists there, or is about to: another operation is making it"));
   }
 
   @Override

@@ -19,12 +19,77 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What backups and restores may take of a cluster's memory, disks and time. */
 class BackupLimitsTest {
   @TempDir Path where;
+
+  @Test
+  void copiesThatHangInSeveralPlacesHoldUpNoOtherPlace() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 240, 100);
+          admin.run(backUp());
+          var hung = new AtomicInteger();
+          cluster.serverFaults =
+              (call, name) -> {
+                if (call == Faults.Call.OPEN_FILE && name.startsWith(StorageLayout.SORTED_FILES)) {
+                  hung.incrementAndGet();
+                  cluster.sleep(Duration.ofMinutes(3));
+                }
+                return Faults.Fate.PROMPT;
+              };
+          for (String place : List.of("p", "q", "r")) {
+            var _ = admin.submit(createBackup("t", "b", where.resolve(place).toString()));
+          }
+          cluster.sleep(Duration.ofSeconds(2));
+          assertThat(hung).hasValueGreaterThanOrEqualTo(3 * 4);
+          cluster.serverFaults = (_, _) -> Faults.Fate.PROMPT;
+
+          long start = cluster.simulation.driver().nanos();
+          admin.run(restore());
+          assertThat(cluster.simulation.driver().since(start)).isLessThan(Duration.ofSeconds(20));
+        });
+  }
+
+  @Test
+  void aBackupThatIsGivenAgainIsRefusedAndHoldsUpNothing() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 3, 90, 100_000);
+          long first = admin.submit(backUp().withCopyRate(16 << 10));
+          cluster.sleep(Duration.ofSeconds(2));
+
+          assertThatThrownBy(() -> admin.submit(backUp())).hasMessageContaining("already");
+          admin.run(OperationRequest.createSnapshot("t", "s"));
+          assertThat(admin.cancel(first)).isTrue();
+        });
+  }
+
+  @Test
+  void twoRestoresAreNotPromisedTheSameRoom() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 120, 100_000);
+          admin.run(backUp());
+          cluster.storage.setCapacity(100 << 20);
+          cluster.storage.leaveFree(40 << 20);
+
+          List<Long> both =
+              Stream.of("r1", "r2")
+                  .map(it -> restoreBackup("b", where.toString(), it).withCopyRate(1 << 20))
+                  .map(admin::submit)
+                  .toList();
+
+          assertThat(both.stream().map(it -> admin.await(it).toString()))
+              .satisfiesExactlyInAnyOrder(
+                  it -> assertThat(it).contains("COMPLETED"),
+                  it -> assertThat(it).contains("storage has room for"));
+        });
+  }
 
   @Test
   void aServerCopiesFewFilesAtOnceHoweverManyOperationsAskIt() {

@@ -21,6 +21,52 @@ import org.junit.jupiter.api.Test;
 /** What is kept for undo gives way only to a lack of room that lasts, and that it can ease. */
 class UndoAndRoomTest extends SnapshotTestCase {
   @Test
+  void aNodeThatIsBackIsGivenTimeToEndTheShortage() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofSeconds(40));
+          it.cluster().storage.setLacksNodes(false);
+          fillDisksFor(it, Duration.ofMinutes(26));
+          assertThat(it.admin().snapshot(kept)).isPresent();
+
+          fillDisksFor(it, Duration.ofMinutes(5));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
+  void anAbsenceExcusesAShortageForHalfAnHour() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofMinutes(29));
+          assertThat(it.admin().snapshot(kept)).isPresent();
+
+          fillDisksFor(it, Duration.ofMinutes(2));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
+  void butNotOneThatWasThereBeforeIt() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          fillDisksFor(it, Duration.ofSeconds(10));
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofSeconds(30));
+
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
   void disksThatAreFullForSomeSecondsCostNoUndo() {
     run(
         it -> {

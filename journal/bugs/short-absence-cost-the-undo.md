@@ -1,0 +1,37 @@
+# A node's short absence cost a dropped table its undo
+
+Id: OT8, OT12. Status: fixed.
+
+Found by: an independent test of the operator's tools at `2e3b458a`, on real processes.
+
+## What a user saw
+
+One file node of four was down for 90 s, or a DataNode came back 45 s after its NameNode. Nobody wrote. The undo of a drop was deleted, and the table was gone for good.
+
+## Cause
+
+[The earlier fix](undo-gave-way-for-nothing.md) asked at each instant whether the absent nodes' room would end the shortage. Once repair had filled the other disks, it would not (OT12). HDFS never answered the question (OT8).
+And when the node returned, the time already waited counted towards the 5 s, so the undo went at once.
+
+## Fix
+
+One rule, in `AbsenceGrace`: a shortage that begins or worsens while a node is away does not count for half an hour. Storage says only that nodes are away, and no longer has to prove that they are the cause.
+Three file nodes keep the exact answer, since repair has nowhere to copy to. On HDFS, `MissingDataNodes` goes by the NameNode's list, the capacity seen within a day and the recorded racks.
+
+| option | why not |
+|---|---|
+| Restart the wait whenever the reason changes | A node that flaps would keep disks full for ever, and 5 s after a return is too soon |
+| End the grace two minutes after the return | This was the first design. But the surplus is deleted on the node that returns, and the others get their room back only by balancing |
+| Count the half hour from the node's departure | Repair may take hours to fill large disks |
+| Widen `isForWantOfNodes` | `truncate --purge` waits on it, and would never make room while one node is dead |
+
+The grace is not stored. A coordinator that takes over after the node's return, while room is still short, knows nothing of the absence.
+If the NameNode and the coordinators all restart, an absent DataNode is missed only if the NameNode has a file of hosts, or it was the last of a recorded rack.
+
+## Tests
+
+Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage`, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
+
+## Cost
+
+Disks that really fill while a node is away refuse writes for up to half an hour longer, unless an operator purges or deletes the snapshots. A plain drop on exhausted disks may wait as long for its flush.
