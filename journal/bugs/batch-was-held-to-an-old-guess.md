@@ -13,6 +13,6 @@ We weighed a guess that expires. It would send some batches twice in every such 
 
 A client that has heard from no coordinator since the drop still has the old guess. It cannot know whether its lost try came before the drop, so it must refuse.
 
-**Test.** `FamilyNewsTest.aBatchIsNotHeldToAFamilyWhoseDropTheMapHadShown` was seen to fail without the fix.
+**Test.** `FamilyNewsTest.aBatchIsNotHeldToAFamilyWhoseDropTheMapHadShown` was seen to fail without the fix. The finder's program now holds.
 
 **Cost.** None.

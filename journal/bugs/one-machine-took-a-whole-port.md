@@ -12,6 +12,7 @@ Clients' unread replies get a quarter of the buffers and not a third, which leav
 
 **Tests.** The two tests of machines in `ConnectionLimitTest`, `HeldBytesTest.aMachineThatFloodsLosesItsOwnMessagesAndNotTheOldest` and `BufferSharesTest` were seen to fail without the fixes.
 The last only adds up the shares. Nobody has staged a port with all of them full.
+Six attacks of `drill hostile --seed 26` that fill a port passed on heaps of 256 MB, once with TLS and once without, and no server was evicted. All of those callers were on one machine.
 
 **Cost.** Callers behind one address share one machine's part. A large server holds 150 MB of unread replies, and not 200.
 

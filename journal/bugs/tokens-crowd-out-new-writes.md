@@ -25,5 +25,6 @@ We had assumed that a compact form needs a new stored format. The old one holds 
 **What no bounded memory can do.** A token is still refused if more tokens than the shard can remember have come since its `start_time`, or if all of a server's shards together are over their budget. The manual says so.
 
 **Tests.** In `DedupTableTest`, `everyTokenOfALargeBatchWithOneStartTimeIsNew` and `aFreshTokenIsNewAfterManyFromAClockThatIsAhead` were expected failures. `tokensFromAClockThatIsAheadWaitOnceTheyHaveHalfOfTheRoom` was seen to fail without its rule.
+The finder's two programs now hold on real processes with heaps of 256 MB.
 
 **Cost.** Each flush and checkpoint of a shard that gets many tokens carries up to 8 MB of them, where it carried 3 MB.
