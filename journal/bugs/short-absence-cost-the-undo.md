@@ -25,13 +25,14 @@ Three file nodes keep the exact answer, since repair has nowhere to copy to. On 
 | Count the half hour from the node's departure | Repair may take hours to fill large disks |
 | Widen `isForWantOfNodes` | `truncate --purge` waits on it, and would never make room while one node is dead |
 
-The grace is not stored. A coordinator that takes over after the node's return, while room is still short, knows nothing of the absence.
-If the NameNode and the coordinators all restart, an absent DataNode is missed only if the NameNode has a file of hosts, or it was the last of a recorded rack.
+The grace is not stored, and at first a takeover after the node's return still lost the undo. The rerun of OT12 showed that this window is wide: 15 s after the return, the other disks had got nothing back.
+So a coordinator that begins amid a shortage, and finds undo that should have given way already, grants the half hour too.
+If the NameNode and the coordinators all restart, a DataNode's absence is noticed only if the NameNode has a file of hosts, or it was the last of a recorded rack.
 
 ## Tests
 
-Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage`, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
+Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared`, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
 
 ## Cost
 
-Disks that really fill while a node is away refuse writes for up to half an hour longer, unless an operator purges or deletes the snapshots. A plain drop on exhausted disks may wait as long for its flush.
+Disks that really fill while a node is away refuse writes for up to half an hour longer, unless an operator purges or deletes the snapshots. A plain drop on exhausted disks may wait as long for its flush. A takeover amid a shortage can begin the half hour again, even if no node was away.

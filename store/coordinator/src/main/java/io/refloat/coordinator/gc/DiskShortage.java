@@ -45,13 +45,14 @@ final class DiskShortage {
   private Duration shortSince = Duration.ZERO;
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
+  private boolean hasLooked;
 
   /** Call it every round, with the engine's clock. */
   List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
     if (!wasShort) {
       shortSince = now;
     }
-    wasShort = !grace.excuses(space, now) && (space.isShort() || space.isFull());
+    wasShort = !isExcused(space, state, now) && (space.isShort() || space.isFull());
     Collection<Snapshot> kept = state.snapshots().forUndo();
     if (!wasShort
         || kept.isEmpty()
@@ -69,8 +70,21 @@ final class DiskShortage {
   }
 
   /** Whether no flush has room, and no node's absence may be the reason. */
-  boolean rulesOutFlushes(StorageSpace space, Duration now) {
-    return !grace.excuses(space, now) && space.level() == StorageSpace.Level.EXHAUSTED;
+  boolean rulesOutFlushes(StorageSpace space, ClusterState state, Duration now) {
+    return !isExcused(space, state, now) && space.level() == StorageSpace.Level.EXHAUSTED;
+  }
+
+  /**
+   * Undo that a predecessor has left standing in a shortage may have been spared for an absence.
+   */
+  private boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
+    boolean wasSpared =
+        !hasLooked
+            && (space.isShort() || space.isFull())
+            && worthDeleting(space, state).stream()
+                .anyMatch(it -> now.minus(it.head().clock()).compareTo(LASTING_IF_FULL) > 0);
+    hasLooked = true;
+    return grace.excuses(space.lackingNodes(space.lacksNodes() || wasSpared), now);
   }
 
   private static Duration patienceWith(StorageSpace space) {

@@ -70,7 +70,8 @@ public final class UndoExpiry {
 
   /** A drop on exhausted disks waits for no flush, since there is no room for one. */
   public void begun(Transaction<ClusterState, ClusterChange, Effect> transaction, String name) {
-    if (shortage.rulesOutFlushes(term.storage().space(), transaction.clock())) {
+    if (shortage.rulesOutFlushes(
+        term.storage().space(), transaction.state(), transaction.clock())) {
       List<Snapshot> unflushed =
           transaction.state().snapshots().named(name).stream()
               .filter(it -> it.head().isForUndo() && !it.isComplete())

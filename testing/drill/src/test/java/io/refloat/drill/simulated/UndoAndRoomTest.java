@@ -38,6 +38,25 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
+  void aSuccessorSparesWhatItsPredecessorSpared() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofSeconds(40));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setLacksNodes(false);
+          it.cluster().startCoordinator(it.cluster().storage);
+          fillDisksFor(it, Duration.ofMinutes(26));
+          assertThat(it.admin().snapshot(kept)).isPresent();
+
+          fillDisksFor(it, Duration.ofMinutes(5));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
   void anAbsenceExcusesAShortageForHalfAnHour() {
     run(
         it -> {
