@@ -19,6 +19,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
+| CN16, GW6 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md) | fixed where a gateway can tell |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md) | open |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |
@@ -320,6 +321,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
 | AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
 | GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
+| GW16 | [A backup that waited for its turn was not found](waiting-backup-was-not-found.md) | fixed |
+| CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed |
 | N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | OP8, N38 | [A mount that never answered kept a machine's other nodes down](hung-mount-kept-a-machine-down.md) | fixed |

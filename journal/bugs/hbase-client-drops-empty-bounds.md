@@ -11,13 +11,7 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 **Fix.** From that library the gateway refuses a range of values or qualifiers with no bound, also inside a condition or a predicate, and a put at the highest whole millisecond. It does the same for a user agent that names no gRPC library.
 A `KeyOnlyFilter` arrives as a chain of its own that also limits versions to one, and the gateway takes that limit out. If that chain is the whole filter it is refused, since a `BigtableFilter` that strips the newest versions looks the same.
 
-**What is left.** By the library's adapters, each of these arrives as the same bytes as a valid request with another answer. `ForeignClientsTest` has an expected failure for each.
-
-| request | arrives as |
-|---|---|
-| One family's range of time | A `FamilyFilter` and then a filter on timestamps |
-| A `TimestampsFilter` with no timestamps | The filter that passes all, as a `MultiRowRangeFilter` does |
-| `checkAndMutate` for an empty value | A check that the cell is absent. HBase takes the two alike, but a program that was written for Bigtable may rely on the difference |
+**What is left** is on [a later page](hbase-client-reorders-filters.md), with the cures for a check for an empty value and for most ranges of one family.
 
 A gateway's answer depends only on those bytes, so one of each pair gets a wrong one unless both are refused. That would refuse every `MultiRowRangeFilter`, and every check for an absent cell, which are plain use. The cure lies in the library.
 

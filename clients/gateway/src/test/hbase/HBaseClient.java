@@ -6,6 +6,7 @@ import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.*;
 import org.apache.hadoop.hbase.filter.*;
+import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
@@ -151,9 +152,120 @@ void altered(Connection connection, String request) throws Exception {
       expect(2, table.get(get.setFilter(new KeyOnlyFilter())).size());
       expect(2, table.get(get.addFamily(F).readAllVersions()).size());
     }
-    case "family-range" -> expect(2, table.get(get.setColumnFamilyTimeRange(F, 1, 3)).size());
+    case "family-range" -> familyRanges(table);
+    case "older-versions" -> olderVersions(table);
+    case "keys-and-values" -> keysAndValues(table);
+    case "patterns" -> patterns(table);
+    case "ranges-or" -> rangesOr(table);
+    case "check-in-time" -> checksInTime(table);
+    case "empty-value" -> checksForEmpty(table);
     case "no-timestamps" -> expect(0, table.get(get.setFilter(new TimestampsFilter(List.of()))).size());
-    default -> expect(true, table.checkAndMutate(Q, G).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
+    case "family-range-of-all" -> expect(3, table.get(get.readAllVersions().setColumnFamilyTimeRange(F, 1, 3)).size());
+    case "offset" -> expect(0, table.get(get.setRowOffsetPerColumnFamily(1)).size());
+    case "flags" -> {
+      var anyCase = new RegexStringComparator("Q", Pattern.CASE_INSENSITIVE);
+      expect(1, table.get(get.setFilter(new ValueFilter(CompareOperator.EQUAL, anyCase))).size());
+    }
+    default -> throw new IllegalArgumentException(request);
+  }
+}
+
+void familyRanges(Table table) throws Exception {
+  Callable<Get> both = () -> new Get(Q).addFamily(F).addFamily(G);
+  expect("[f2, g1]", stamps(table, both.call().setColumnFamilyTimeRange(F, 1, 3)));
+  expect("[f1, g1]", stamps(table, both.call().setColumnFamilyTimeRange(F, 0, 2)));
+  expect("[f2, g1]", stamps(table, both.call().setColumnFamilyTimeRange(F, 2, 9).readAllVersions()));
+  expect("[f1]", stamps(table, both.call().setColumnFamilyTimeRange(F, 0, 2).setTimeRange(2, 9)));
+  expect("[f1, g1]", stamps(table, new Get(Q).setColumnFamilyTimeRange(F, 0, 2).setColumnFamilyTimeRange(G, 0, 9)));
+  expectRefusal("addFamily", () -> table.get(new Get(Q).setColumnFamilyTimeRange(F, 1, 3)));
+  var family = new FamilyFilter(CompareOperator.EQUAL, new BinaryComparator(F));
+  expect("[f1]", stamps(table, new Get(Q).setFilter(new FilterList(family, new TimestampsFilter(List.of(1L))))));
+}
+
+void olderVersions(Table table) throws Exception {
+  expect("[f1, g1]", stamps(table, new Get(Q).setFilter(new TimestampsFilter(List.of(1L)))));
+  expect("[f2, g1]", stamps(table, new Get(Q).setFilter(new TimestampsFilter(List.of(1L, 2L)))));
+  table.put(new Put(Q).addColumn(F, Q, 2, G));
+  expect("[f1]", stamps(table, new Get(Q).setFilter(valueLike("q"))));
+  expect("[f1]", stamps(table, new Get(Q).addColumn(F, Q).setTimeRange(1, 9).setFilter(valueLike("q"))));
+  expect("[f2, f1]", stamps(table, new Get(Q).readVersions(2).setFilter(anyOf(valueLike("."), valueLike("g")))));
+  expect("[]", stamps(table, new Get(Q).setFilter(new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q))));
+}
+
+void keysAndValues(Table table) throws Exception {
+  var equal = new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q);
+  var other = new SingleColumnValueFilter(F, Q, CompareOperator.NOT_EQUAL, Q);
+  expect("[, ]", values(table.get(new Get(Q).setFilter(new FilterList(new KeyOnlyFilter(), equal)))));
+  expect("[]", keys(table, new Scan().setFilter(new FilterList(new KeyOnlyFilter(), other))));
+  var inner = new FilterList(new KeyOnlyFilter(), new ColumnPrefixFilter(Q));
+  expect("[f2]", stamps(table, new Get(Q).setFilter(new FilterList(inner, valueLike("q")))));
+  expectRefusal("KeyOnlyFilter", () -> table.get(new Get(Q).setFilter(new FilterList(anyOf(inner, other), equal))));
+}
+
+void patterns(Table table) throws Exception {
+  byte[] text = toBytes("an error\nor two");
+  table.put(new Put(text).addColumn(F, text, text));
+  for (String pattern : List.of("error|Warn", "Warn|error", "error.or", "^an|^x", "(?i)ERROR")) {
+    var like = new RegexStringComparator(pattern);
+    for (var filter : List.of(valueLike(pattern), new RowFilter(CompareOperator.EQUAL, like), new QualifierFilter(CompareOperator.EQUAL, like))) {
+      expect(1, table.get(new Get(text).setFilter(filter)).size());
+    }
+  }
+  var families = new FamilyFilter(CompareOperator.EQUAL, new RegexStringComparator("x|g"));
+  expect("[g1]", stamps(table, new Get(Q).setFilter(families)));
+  expect(0, table.get(new Get(text).setFilter(valueLike("^error|error$"))).size());
+}
+
+void rangesOr(Table table) throws Exception {
+  var ranges = new MultiRowRangeFilter(new ArrayList<>(List.of(new MultiRowRangeFilter.RowRange(F, true, G, false))));
+  expectRefusal("MultiRowRangeFilter", () -> keys(table, new Scan().setFilter(anyOf(ranges, valueLike("x")))));
+  var within = new FilterList(ranges, valueLike("q"));
+  expectRefusal("MultiRowRangeFilter", () -> keys(table, new Scan().setFilter(anyOf(within, valueLike("x")))));
+  expect("[q]", keys(table, new Scan().setFilter(anyOf(ranges, new PrefixFilter(Q)))));
+  expect("[]", keys(table, new Scan().setFilter(within)));
+  expect("[q]", keys(table, new Scan().addFamily(F).setFilter(new WhileMatchFilter(valueLike("q")))));
+}
+
+void checksInTime(Table table) throws Exception {
+  table.put(new Put(Q).addColumn(F, Q, 2, G));
+  Put put = new Put(Q).addColumn(G, G, G);
+  expect(false, table.checkAndMutate(Q, F).qualifier(Q).timeRange(TimeRange.between(0, 2)).ifNotExists().thenPut(put));
+  expect(true, table.checkAndMutate(Q, F).qualifier(Q).timeRange(TimeRange.between(3, 9)).ifNotExists().thenPut(put));
+  expect(true, table.checkAndMutate(Q, F).qualifier(Q).timeRange(TimeRange.between(0, 2)).ifEquals(Q).thenPut(put));
+  expect(false, table.checkAndMutate(Q, F).qualifier(Q).timeRange(TimeRange.between(0, 9)).ifEquals(Q).thenPut(put));
+  expect(false, table.checkAndMutate(Q, F).qualifier(Q).ifEquals(Q).thenPut(put));
+}
+
+void checksForEmpty(Table table) throws Exception {
+  expect(false, table.checkAndMutate(Q, F).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
+  expect(false, table.checkAndMutate(Q, G).qualifier(Q).ifMatches(CompareOperator.NOT_EQUAL, new byte[0]).thenDelete(new Delete(Q)));
+  expect(true, table.checkAndMutate(Q, G).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
+}
+
+ValueFilter valueLike(String pattern) {
+  return new ValueFilter(CompareOperator.EQUAL, new RegexStringComparator(pattern));
+}
+
+FilterList anyOf(org.apache.hadoop.hbase.filter.Filter... filters) {
+  return new FilterList(FilterList.Operator.MUST_PASS_ONE, filters);
+}
+
+/** Each cell as its family and timestamp. */
+String stamps(Table table, Get get) throws Exception {
+  Result row = table.get(get);
+  var cells = row.isEmpty() ? Stream.<org.apache.hadoop.hbase.Cell>of() : row.listCells().stream();
+  return cells.map(it -> Bytes.toString(CellUtil.cloneFamily(it)) + it.getTimestamp()).toList().toString();
+}
+
+void expectRefusal(String words, Callable<?> request) {
+  var trace = new StringWriter();
+  try {
+    trace.append("the answer " + request.call());
+  } catch (Exception refusal) {
+    refusal.printStackTrace(new PrintWriter(trace));
+  }
+  if (!trace.toString().matches("(?s).*INVALID_ARGUMENT[^\n]*" + words + ".*")) {
+    throw new AssertionError("expected a refusal, but got " + trace);
   }
 }
 

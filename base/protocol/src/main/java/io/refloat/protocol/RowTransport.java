@@ -7,9 +7,11 @@ import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Carries a client's requests for rows to whoever answers them: the shards' servers or, in a drill,
@@ -52,8 +54,19 @@ public interface RowTransport {
     return this;
   }
 
-  /** The table and the families that a piece of work keeps to. */
-  record Pin(long tableId, long familySet) {}
+  /**
+   * The table and the families that a piece of work keeps to.
+   *
+   * @param familyIds what {@code familySet} stands for, by name; empty if that is not known
+   */
+  record Pin(long tableId, long familySet, Map<String, Integer> familyIds) {
+    public Pin(long tableId, long familySet) {
+      this(tableId, familySet, Map.of());
+    }
+  }
+
+  /** Has {@link #pinned} work go on when a family is dropped that is not {@code needed}. */
+  default void needOnly(Predicate<String> needed) {}
 
   /** Empty unless this is {@link #pinned} and has had an answer. */
   default Optional<Pin> settledPin() {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,15 @@ public final class Table {
    */
   public Table resuming(RowTransport.Pin pin) {
     return new Table(name, router.resuming(pin), callbacks, pieceListener, caller);
+  }
+
+  /**
+   * For {@link #pinned} work that reads whole rows and filters them itself. From now on, none of
+   * its handles fails for the drop of a family that is not {@code needed}, which must not block. It
+   * has an effect from cluster version 9.
+   */
+  public void needOnly(Predicate<String> needed) {
+    router.needOnly(needed);
   }
 
   /**

@@ -137,6 +137,29 @@ class BackupsTest extends BigtableTestCase {
   }
 
   @Test
+  void oneThatWaitsIsShownAsBeingCreated() throws Exception {
+    long hold = cluster.direct.admin().submit(OperationRequest.holdTable(name));
+    var backup =
+        cluster
+            .adminStub()
+            .createBackupOperationCallable()
+            .futureCall(request(NEXT_WEEK).toProto("p", "i"));
+
+    try {
+      backup.getInitialFuture().get(30, TimeUnit.SECONDS);
+      Backup waiting = cluster.admin.getBackup("c", name);
+
+      assertThat(waiting.getState()).isEqualTo(Backup.State.CREATING);
+      assertThat(waiting.getSourceTableId()).isEqualTo(name);
+      assertThat(cluster.admin.listBackups("c")).containsOnlyOnce(name);
+      assertFails(
+          Status.Code.FAILED_PRECONDITION, name, () -> cluster.admin.deleteBackup("c", name));
+    } finally {
+      cluster.direct.admin().cancel(hold);
+    }
+  }
+
+  @Test
   void oneThatIsThenRolledBackEndsWithAnError() throws Exception {
     long hold = cluster.direct.admin().submit(OperationRequest.holdTable(name));
     var backup =

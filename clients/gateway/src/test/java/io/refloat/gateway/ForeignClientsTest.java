@@ -77,7 +77,6 @@ class ForeignClientsTest {
   }
 
   @Test
-  @KnownBug(id = "GW6", failsWith = "expected 2, but got 1")
   void oneFamilysRangeOfTimeLeavesTheOthersIn() throws Exception {
     request("family-range");
   }
@@ -89,9 +88,51 @@ class ForeignClientsTest {
   }
 
   @Test
-  @KnownBug(id = "GW6", failsWith = "expected true, but got false")
   void anEmptyValueEqualsAnEmptyOne() throws Exception {
     request("empty-value");
+  }
+
+  @Test
+  void versionsAreCountedAfterTheFilter() throws Exception {
+    request("older-versions");
+  }
+
+  @Test
+  void filtersBehindKeysOnlySeeTheValues() throws Exception {
+    request("keys-and-values");
+  }
+
+  @Test
+  void aPatternIsFoundAnywhereAndAcrossLines() throws Exception {
+    request("patterns");
+  }
+
+  @Test
+  void rangesOfRowsAsAnAlternativeAreRightOrRefused() throws Exception {
+    request("ranges-or");
+  }
+
+  @Test
+  void aCheckLooksAtTheNewestVersionInItsRangeOfTime() throws Exception {
+    request("check-in-time");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected 0, but got 2")
+  void anOffsetInEachFamilySkipsCells() throws Exception {
+    request("offset");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected 1, but got 0")
+  void aPatternKeepsItsFlags() throws Exception {
+    request("flags");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected 3, but got 2")
+  void oneFamilysRangeOfTimeOnAllVersionsLeavesTheOthersIn() throws Exception {
+    request("family-range-of-all");
   }
 
   private static void request(String altered) throws Exception {

@@ -7,7 +7,9 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;
+import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.client.OperationRequest;
@@ -61,6 +63,36 @@ class LibraryQuirksTest extends BigtableTestCase {
 
     assertFails(Status.Code.INVALID_ARGUMENT, "KeyOnlyFilter", () -> progressOfAScan(HBASE, keys));
     progressOfAScan(HBASE, FILTERS.value().strip());
+  }
+
+  @Test
+  void aFamilysRangeOfTimeLeavesInThoseWithSimilarNames() {
+    String ranged = "a.-" + "b".repeat(60);
+    List<String> others = List.of("a", "ax", "a.", ranged + "c");
+    var filter = FILTERS.interleave();
+    for (String family : Iterables.concat(others, List.of(ranged))) {
+      cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).addFamily(family));
+      write("r", set(family, "q", 0, "v"));
+      filter.filter(FILTERS.family().exactMatch(family));
+    }
+    Filter range =
+        FILTERS
+            .chain()
+            .filter(FILTERS.family().exactMatch(ranged))
+            .filter(FILTERS.timestamp().range().startClosed(5_000L));
+    var request =
+        ReadRowsRequest.newBuilder()
+            .setTableName(GatewayCluster.resource(name))
+            .setRows(RowSet.newBuilder().addRowKeys(bytes("r")))
+            .setFilter(FILTERS.chain().filter(filter).filter(range).toProto())
+            .build();
+
+    as(
+        HBASE,
+        stub ->
+            assertThat(stub.readRows(request).next().getChunksList())
+                .extracting(it -> it.getFamilyName().getValue())
+                .containsExactlyInAnyOrderElementsOf(others));
   }
 
   /** Node's client decodes them. */

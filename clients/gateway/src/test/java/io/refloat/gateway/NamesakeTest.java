@@ -65,6 +65,18 @@ class NamesakeTest extends BigtableTestCase {
   }
 
   @Test
+  void aResumedReadGoesOnIfItsFilterDoesNotNeedTheDroppedFamily() {
+    write("r", set("f", "q", 0, "v"));
+    var request = ReadRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
+    request.getFilterBuilder().setFamilyNameRegexFilter("f|h");
+    Runnable resume =
+        repetitionOf(stub -> assertThat(stub.readRows(request.build())).toIterable().isNotEmpty());
+    cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).dropFamily("g"));
+
+    resume.run();
+  }
+
+  @Test
   void anAlterationThatWaitsDoesNotReachANewFamilyOfTheSameName() {
     Admin admin = cluster.direct.admin();
     long hold = admin.submit(OperationRequest.holdTable(name));

@@ -1,12 +1,14 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.FamilyTokens;
+import io.refloat.protocol.RowTransport.Pin;
 import io.refloat.protocol.data.DroppedFamilies;
 import io.refloat.protocol.data.NamedFamilies;
 import io.refloat.protocol.table.TableSchema;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,13 @@ record KnownFamilies(
   static KnownFamilies of(long table, NamedFamilies named) {
     return new KnownFamilies(
         table, named.getFamilySet(), named.getIdsMap(), DroppedFamilies.getDefaultInstance());
+  }
+
+  static KnownFamilies of(Pin pin) {
+    return pin.familyIds().isEmpty()
+        ? unnamed(pin.tableId(), pin.familySet())
+        : new KnownFamilies(
+            pin.tableId(), pin.familySet(), pin.familyIds(), DroppedFamilies.getDefaultInstance());
   }
 
   boolean isNewerThan(KnownFamilies other) {
@@ -47,10 +56,10 @@ record KnownFamilies(
     return ids.entrySet().containsAll(earlier.ids.entrySet());
   }
 
-  /** The newer families, for work that remembers which of its own have gone. */
-  KnownFamilies followedBy(KnownFamilies newer) {
+  /** The newer families, for work that remembers which of those that it needs have gone. */
+  KnownFamilies followedBy(KnownFamilies newer, Predicate<String> needed) {
     var gone = new TreeSet<>(ids.keySet());
-    gone.removeIf(name -> Objects.equals(ids.get(name), newer.ids.get(name)));
+    gone.removeIf(name -> Objects.equals(ids.get(name), newer.ids.get(name)) || !needed.test(name));
     if (dropped != null) {
       gone.addAll(dropped.getNamesList());
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns reads and writes into a {@link Router}'s requests, which may share a {@link TablePin}. */
@@ -42,6 +43,13 @@ record RoutedTransport(
   public RowTransport resuming(Pin begun) {
     return new RoutedTransport(
         router, environment, families, new TablePin(begun, families), isAwaited);
+  }
+
+  @Override
+  public void needOnly(Predicate<String> needed) {
+    if (pin != null) {
+      pin.needOnly(needed);
+    }
   }
 
   @Override

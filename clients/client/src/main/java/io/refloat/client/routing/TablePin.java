@@ -8,6 +8,7 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The table and families to which the requests of one piece of work keep. They are taken from its
@@ -23,6 +24,7 @@ final class TablePin {
   private volatile long tableId;
   private volatile KnownFamilies families = KnownFamilies.unnamed(0, 0);
   private volatile boolean isAnswered;
+  private volatile Predicate<String> needed = family -> true;
 
   // Guarded by this.
   private boolean isGuessRefuted;
@@ -37,12 +39,18 @@ final class TablePin {
 
   TablePin(Pin begun, Map<Long, KnownFamilies> latest) {
     this(begun.tableId(), latest);
-    families = KnownFamilies.unnamed(begun.tableId(), begun.familySet());
+    families = KnownFamilies.of(begun);
     isAnswered = true;
   }
 
   Optional<Pin> settled() {
-    return isAnswered ? Optional.of(new Pin(tableId, families.token())) : Optional.empty();
+    return isAnswered
+        ? Optional.of(new Pin(tableId, families.token(), families.ids()))
+        : Optional.empty();
+  }
+
+  void needOnly(Predicate<String> needed) {
+    this.needed = needed;
   }
 
   boolean allows(long table) {
@@ -99,7 +107,7 @@ final class TablePin {
       // An answer that is still on its way may come from a family that has gone since.
       isGuessRefuted = guessesInFlight > 0 && !news.hasAllOf(families);
       if (isAnswered || guessMayHaveApplied) {
-        families = families.followedBy(news);
+        families = families.followedBy(news, needed);
       } else if (!isGuessRefuted) {
         families = news;
       }

@@ -44,13 +44,16 @@ import io.refloat.protocol.admin.SnapshotSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Bigtable's backups. They lie in the cluster that made them, so here each is the operator's
@@ -69,6 +72,10 @@ public final class BackupHandlers {
 
   private static final Pattern OPERATION =
       Pattern.compile("operations/(.+)/operations/(\\d{1,18})");
+
+  /** How the coordinator describes an operation that makes a snapshot. */
+  private static final Pattern TAKING = Pattern.compile("snapshot (\\S+) as ([^\\s,]+).*");
+
   private static final int MAX_PER_PAGE = 1_000;
   private static final long LAST_SECOND = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
@@ -164,7 +171,7 @@ public final class BackupHandlers {
         tables.inTurn(
             call,
             () ->
-                admin.snapshots().stream()
+                snapshotsAndWaiting()
                     .filter(it -> isBackup(it) && placeOf(it).compareTo(request.getPageToken()) > 0)
                     .sorted(Comparator.comparing(BackupHandlers::placeOf))
                     .limit(size + 1)
@@ -193,7 +200,7 @@ public final class BackupHandlers {
 
   public Empty delete(DeleteBackupRequest request, GatewayCall call) {
     BackupName name = names.backup(request.getName());
-    var _ = lookUp(name);
+    var _ = lookUpFinished(name);
     tables.run(OperationRequest.deleteSnapshot(name.id()), call);
     return Empty.getDefaultInstance();
   }
@@ -202,7 +209,7 @@ public final class BackupHandlers {
     String resource = request.getParent() + "/tables/" + request.getTableId();
     String table = names.table(resource);
     BackupName name = names.backup(request.getBackup());
-    Backup source = lookUp(name);
+    Backup source = lookUpFinished(name);
     OperationRequest clone =
         OperationRequest.cloneTable(name.id(), table).withMaxAge(Duration.ZERO);
     // In Bigtable a restored table inherits no rule for garbage.
@@ -261,9 +268,45 @@ public final class BackupHandlers {
   private Backup lookUp(BackupName name) {
     return admin
         .snapshot(name.id())
+        .or(() -> beingTaken().stream().filter(it -> it.getName().equals(name.id())).findFirst())
+        .or(() -> admin.snapshot(name.id())) // its operation may have ended in between
         .filter(BackupHandlers::isBackup)
         .map(it -> describe(name, it))
         .orElseThrow(() -> failure(Status.NOT_FOUND, "there is no backup '" + name.id() + "'"));
+  }
+
+  private Backup lookUpFinished(BackupName name) {
+    Backup backup = lookUp(name);
+    if (backup.getState() == Backup.State.CREATING) {
+      throw failure(Status.FAILED_PRECONDITION, "the backup '" + name.id() + "' is being created");
+    }
+    return backup;
+  }
+
+  private Stream<SnapshotSummary> snapshotsAndWaiting() {
+    var byName = new HashMap<String, SnapshotSummary>();
+    beingTaken().forEach(it -> byName.putIfAbsent(it.getName(), it));
+    admin.snapshots().forEach(it -> byName.put(it.getName(), it));
+    return byName.values().stream();
+  }
+
+  /** A snapshot has no record while its operation waits for its locks. */
+  private List<SnapshotSummary> beingTaken() {
+    var found = new ArrayList<SnapshotSummary>();
+    for (var operation : admin.operations(true)) {
+      Matcher parts = TAKING.matcher(operation.getDescription());
+      if (operation.getKind().equals("create_snapshot") && parts.matches()) {
+        found.add(
+            SnapshotSummary.newBuilder()
+                .setTable(parts.group(1))
+                .setName(parts.group(2))
+                .setOrigin(SnapshotOrigin.OPERATOR)
+                .setState(SnapshotSummary.State.TAKING)
+                .setCreatedMicros(operation.getSubmittedMicros())
+                .build());
+      }
+    }
+    return found;
   }
 
   /**

@@ -36,6 +36,10 @@ public enum ClientLibrary {
         : HBASE;
   }
 
+  public boolean isHBase() {
+    return this == HBASE || this == HBASE_THAT_DROPS_REVERSAL;
+  }
+
   public boolean mayBeHBase() {
     return this != PLAIN;
   }

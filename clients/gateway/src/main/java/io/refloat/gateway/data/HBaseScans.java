@@ -2,6 +2,8 @@ package io.refloat.gateway.data;
 
 import static io.refloat.gateway.calls.CallStatuses.failure;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
+import static io.refloat.gateway.data.RowFilters.leavesOf;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -11,12 +13,15 @@ import com.google.bigtable.v2.TimestampRange;
 import com.google.bigtable.v2.ValueRange;
 import io.grpc.Status;
 import io.refloat.gateway.calls.ClientLibrary;
+import java.util.regex.Pattern;
 
 /**
  * Refuses the requests that {@code bigtable-hbase} may have made out of another scan than they
  * describe. See journal/bugs/hbase-client-drops-parts-of-a-scan.md.
  */
 final class HBaseScans {
+  private static final Pattern PREFIX = Pattern.compile("(?:[^\\\\]|\\\\[^C])*+\\\\C\\*");
+
   private HBaseScans() {}
 
   static void check(ReadRowsRequest request, ClientLibrary library) {
@@ -38,8 +43,18 @@ final class HBaseScans {
     }
   }
 
-  /** The filter as the library's caller meant it. Throws if that cannot be told. */
-  static RowFilter asMeant(RowFilter filter, ClientLibrary library) {
+  /** Throws if it cannot be told what the library's caller meant. */
+  static MeantRead readAsMeant(RowFilter sent, ClientLibrary library) {
+    RowFilter filter = withPartsRepaired(sent, library);
+    return library.isHBase() ? MeantRead.inHBasesOrder(filter) : MeantRead.asSent(filter);
+  }
+
+  static RowFilter predicateAsMeant(RowFilter sent, ClientLibrary library) {
+    RowFilter filter = withPartsRepaired(sent, library);
+    return library.isHBase() ? HBaseFilterRepair.ofCheck(filter) : filter;
+  }
+
+  private static RowFilter withPartsRepaired(RowFilter filter, ClientLibrary library) {
     if (!library.mayBeHBase()) {
       return filter;
     }
@@ -56,7 +71,8 @@ final class HBaseScans {
           library,
           "bigtable-hbase sends a lone KeyOnlyFilter on all versions as it sends the newest without values. Name the families");
     }
-    return HBaseFilterRepair.ofKeyOnly(HBaseFilterRepair.ofPrefixes(filter));
+    return HBaseFilterRepair.ofPatterns(
+        HBaseFilterRepair.ofKeyOnly(HBaseFilterRepair.ofPrefixes(filter)));
   }
 
   private static void check(RowFilter filter, ClientLibrary library) {
@@ -72,7 +88,27 @@ final class HBaseScans {
           library,
           "bigtable-hbase sends a comparison of order with an empty value or qualifier as one that everything passes. Use EQUAL, or compare with a single zero byte");
     }
-    HBaseFilterRepair.partsOf(filter.toBuilder()).forEach(part -> check(part.build(), library));
+    if (library.isHBase() && filter.hasInterleave() && hasLostRangesOfRows(filter)) {
+      throw invalid(
+          "bigtable-hbase sends a MultiRowRangeFilter within MUST_PASS_ONE as a filter that everything passes. Make a scan for each alternative");
+    }
+    RowFilters.partsOf(filter.toBuilder()).forEach(part -> check(part.build(), library));
+  }
+
+  /**
+   * Among ranges and prefixes alone, the request's own rows are just the right ones. Labels are
+   * those of a WhileMatchFilter, or of a BigtableFilter.
+   */
+  private static boolean hasLostRangesOfRows(RowFilter interleave) {
+    return leavesOf(interleave).anyMatch(RowFilter::hasPassAllFilter)
+        && leavesOf(interleave).noneMatch(RowFilter::hasApplyLabelTransformer)
+        && !leavesOf(interleave)
+            .allMatch(
+                it ->
+                    it.hasPassAllFilter()
+                        || PREFIX
+                            .matcher(it.getRowKeyRegexFilter().toString(ISO_8859_1))
+                            .matches());
   }
 
   private static boolean hasNoBound(ValueRange range) {

@@ -17,6 +17,7 @@ import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.filter.CompiledFilter;
+import io.refloat.gateway.filter.CompiledFilter.Repeats;
 import io.refloat.gateway.filter.ServerFilters;
 import io.refloat.protocol.admin.ShardSize;
 import java.util.ArrayList;
@@ -62,11 +63,20 @@ public final class ReadHandlers {
     long limit = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
     try (var meter = new CallFilterMeter(call)) {
       ServerFilters servers = ServerFilters.at(version);
-      var filter =
-          new CompiledFilter(
-              HBaseScans.asMeant(request.getFilter(), call.library()), servers, meter);
+      MeantRead meant = HBaseScans.readAsMeant(request.getFilter(), call.library());
+      Repeats repeats = call.library().isHBase() ? Repeats.DROPPED : Repeats.KEPT;
+      var filter = new CompiledFilter(meant.filter(), repeats, servers, meter);
+      table.needOnly(filter::needs);
       List<RowSpan> spans = RowSpan.allOf(request.getRows(), servers);
-      new RowStream(table, spans, request.getReversed(), filter, limit, call, new ChunkWriter(out))
+      new RowStream(
+              table,
+              spans,
+              request.getReversed(),
+              filter,
+              meant::checkUnambiguous,
+              limit,
+              call,
+              new ChunkWriter(out))
           .run();
     } catch (MissingFamilyException e) {
       throw notFound(e);

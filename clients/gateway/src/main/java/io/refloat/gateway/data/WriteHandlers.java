@@ -86,7 +86,7 @@ public final class WriteHandlers {
       CheckAndMutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
-    RowFilter meant = HBaseScans.asMeant(request.getPredicateFilter(), call.library());
+    RowFilter meant = HBaseScans.predicateAsMeant(request.getPredicateFilter(), call.library());
     var ifTrue = new RowMutations(key, request.getTrueMutationsList(), call);
     var ifFalse = new RowMutations(key, request.getFalseMutationsList(), call);
     if (ifTrue.isEmpty() && ifFalse.isEmpty()) {

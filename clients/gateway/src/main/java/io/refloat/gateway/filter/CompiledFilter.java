@@ -3,9 +3,11 @@ package io.refloat.gateway.filter;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.refloat.client.Row;
+import io.refloat.filter.ByteRegex;
 import io.refloat.filter.FilterMeter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +21,18 @@ public final class CompiledFilter {
   private static final int LEAST_ALLOCATION = 64 << 10;
 
   private final Stage root;
+  private final FamilyUse use;
   private final Pushdown pushdown;
   private final ServerFilters servers;
   private final Set<String> families = new LinkedHashSet<>();
+
+  /**
+   * Of a cell that several branches of an interleave pass. Bigtable keeps them, and HBase has none.
+   */
+  public enum Repeats {
+    KEPT,
+    DROPPED
+  }
 
   /** One node of a filter. Its cells are in order, both before and after, and are not changed. */
   interface Stage {
@@ -62,8 +73,15 @@ public final class CompiledFilter {
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
   public CompiledFilter(RowFilter filter, ServerFilters servers, FilterMeter meter) {
+    this(filter, Repeats.KEPT, servers, meter);
+  }
+
+  public CompiledFilter(
+      RowFilter filter, Repeats repeats, ServerFilters servers, FilterMeter meter) {
     this.servers = servers;
-    root = FilterCompiler.compile(filter, meter, families::add);
+    var patterns = new HashMap<String, ByteRegex>();
+    root = FilterCompiler.compile(filter, repeats, meter, families::add, patterns::put);
+    use = new FamilyUse(filter, patterns);
     pushdown = PushdownPlanner.plan(filter, servers);
   }
 
@@ -79,6 +97,11 @@ public final class CompiledFilter {
   /** Those that any part of it names exactly, which the table must have. A pattern names none. */
   public Set<String> families() {
     return families;
+  }
+
+  /** Whether the drop of this family could change its answer. Safe to call from any thread. */
+  public boolean needs(String family) {
+    return families.contains(family) || use.needs(family);
   }
 
   /** Takes a row with at least the cells of the {@link #pushdown}. */

@@ -5,11 +5,15 @@ import static io.refloat.gateway.calls.CallStatuses.invalid;
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
+import io.refloat.filter.ByteRegex;
 import io.refloat.filter.FilterMeter;
+import io.refloat.gateway.filter.CompiledFilter.Repeats;
 import io.refloat.gateway.filter.CompiledFilter.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,21 +29,34 @@ final class FilterCompiler {
   private static final Stage PASS = (cells, _) -> cells;
   private static final Stage BLOCK = (_, _) -> List.of();
 
+  private final Repeats repeats;
   private final FilterMeter meter;
   private final Consumer<String> namedFamilies;
+  private final BiConsumer<String, ByteRegex> familyPatterns;
   private int depth;
   private int enclosingConditions;
   private int labels;
 
-  private FilterCompiler(FilterMeter meter, Consumer<String> namedFamilies) {
+  private FilterCompiler(
+      Repeats repeats,
+      FilterMeter meter,
+      Consumer<String> namedFamilies,
+      BiConsumer<String, ByteRegex> familyPatterns) {
+    this.familyPatterns = familyPatterns;
+    this.repeats = repeats;
     this.namedFamilies = namedFamilies;
     this.meter = meter;
   }
 
-  static Stage compile(RowFilter filter, FilterMeter meter, Consumer<String> namedFamilies) {
+  static Stage compile(
+      RowFilter filter,
+      Repeats repeats,
+      FilterMeter meter,
+      Consumer<String> namedFamilies,
+      BiConsumer<String, ByteRegex> familyPatterns) {
     require(
         filter.getSerializedSize() <= MAX_BYTES, "a filter has at most " + MAX_BYTES + " bytes");
-    return new FilterCompiler(meter, namedFamilies).stage(filter);
+    return new FilterCompiler(repeats, meter, namedFamilies, familyPatterns).stage(filter);
   }
 
   private Stage stage(RowFilter filter) {
@@ -113,8 +130,20 @@ final class FilterCompiler {
       var pooled = new ArrayList<LabeledCell>();
       stages.forEach(stage -> row.pool(pooled, stage.apply(cells, row)));
       row.sort(pooled);
-      return pooled;
+      return repeats == Repeats.KEPT ? pooled : withoutRepeats(pooled);
     };
+  }
+
+  private static List<LabeledCell> withoutRepeats(List<LabeledCell> sorted) {
+    var kept = new ArrayList<LabeledCell>();
+    for (LabeledCell cell : sorted) {
+      if (kept.isEmpty()
+          || LabeledCell.ORDER.compare(kept.getLast(), cell) != 0
+          || !Objects.equals(kept.getLast().label(), cell.label())) {
+        kept.add(cell);
+      }
+    }
+    return kept;
   }
 
   private Stage condition(RowFilter.Condition condition) {
@@ -153,12 +182,16 @@ final class FilterCompiler {
         .filter(name -> !name.isEmpty())
         .map(ByteString::toStringUtf8)
         .ifPresent(namedFamilies);
-    return matching(
-        ByteString.copyFromUtf8(pattern), cell -> ByteString.copyFromUtf8(cell.family()));
+    ByteRegex regex = new BigtableRegex(ByteString.copyFromUtf8(pattern)).compile(meter);
+    familyPatterns.accept(pattern, regex);
+    return matching(regex, cell -> ByteString.copyFromUtf8(cell.family()));
   }
 
   private Stage matching(ByteString pattern, Function<LabeledCell, ByteString> part) {
-    var regex = new BigtableRegex(pattern).compile(meter);
+    return matching(new BigtableRegex(pattern).compile(meter), part);
+  }
+
+  private static Stage matching(ByteRegex regex, Function<LabeledCell, ByteString> part) {
     return keeping((cell, spent) -> regex.matches(part.apply(cell).asReadOnlyByteBuffer(), spent));
   }
 
