@@ -9,6 +9,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
+import io.refloat.client.Table;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.shaded.com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -23,11 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionInfo;
 
 /** Copies a table from HBase, or compares the two, region by region. See docs/using/from-hbase.md. */
@@ -100,28 +103,82 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
    * written since HBase was read, so each is put only if the table has none at its timestamp.
    */
   private void fillIn(Scan range) {
-    var table = refloat.table(target).pinned();
-    var sent = new ArrayList<CompletableFuture<?>>();
+    Table table = refloat.table(target).pinned();
+    var batch = new ArrayList<Version>();
     var bytes = new AtomicLong();
     readHBase(
         range,
         (row, cell) -> {
-          long micros = cell.timestampMicros();
-          Cells version =
-              Cells.NEWEST.column(cell.family(), cell.qualifier()).between(micros, micros + 1);
-          sent.add(
-              table.writeAsync(
-                  RowChange.of(row)
-                      .put(cell.family(), cell.qualifier(), micros, cell.value())
-                      .onlyIfUnchanged(version, List.of())));
+          batch.add(new Version(row, cell));
           int size = 256 + row.size() + 2 * cell.qualifier().size() + cell.value().size();
           if (bytes.addAndGet(size) > BYTES_IN_FLIGHT) {
-            sent.forEach(CompletableFuture::join);
-            sent.clear();
+            copyBatch(table, batch);
+            batch.clear();
             bytes.set(0);
           }
         });
-    sent.forEach(CompletableFuture::join);
+    copyBatch(table, batch);
+  }
+
+  private record Version(ByteString row, Cell cell) {}
+
+  /**
+   * Writers change HBase first. So if it still has a version after our put, any delete of that has
+   * yet to reach Refloat. Likewise for a put, if HBase still lacks a version that we took back.
+   */
+  private void copyBatch(Table table, List<Version> batch) {
+    for (List<Version> left = batch; !left.isEmpty(); ) {
+      left.stream().map(it -> putIfAbsent(table, it)).toList().forEach(CompletableFuture::join);
+      List<Version> deleted = inHBase(left, false);
+      deleted.forEach(it -> takeBack(table, it));
+      left = inHBase(deleted, true);
+    }
+  }
+
+  private static CompletableFuture<?> putIfAbsent(Table table, Version version) {
+    Cell cell = version.cell();
+    long micros = cell.timestampMicros();
+    Cells same = Cells.NEWEST.column(cell.family(), cell.qualifier()).between(micros, micros + 1);
+    return table.writeAsync(
+        RowChange.of(version.row())
+            .put(cell.family(), cell.qualifier(), micros, cell.value())
+            .onlyIfUnchanged(same, List.of()));
+  }
+
+  /** One version is deleted by writing its column again without it. */
+  private static void takeBack(Table table, Version version) {
+    Cell cell = version.cell();
+    Cells column = Cells.NEWEST.column(cell.family(), cell.qualifier()).versions(Integer.MAX_VALUE);
+    while (true) {
+      List<Cell> found = table.get(version.row(), column).map(Row::cells).orElse(List.of());
+      RowChange change = RowChange.of(version.row()).deleteColumn(cell.family(), cell.qualifier());
+      found.stream()
+          .filter(it -> !it.equals(cell))
+          .forEach(it -> change.put(it.family(), it.qualifier(), it.timestampMicros(), it.value()));
+      if (!found.contains(cell) || table.write(change.onlyIfUnchanged(column, found)).applied()) {
+        return;
+      }
+    }
+  }
+
+  /** Those at whose timestamps HBase now has a version, or those at which it has none. */
+  private List<Version> inHBase(List<Version> versions, boolean present) {
+    var gets = new ArrayList<Get>();
+    for (Version it : versions) {
+      gets.add(
+          new Get(it.row().toByteArray())
+              .addColumn(it.cell().family().getBytes(UTF_8), it.cell().qualifier().toByteArray())
+              .setTimestamp(it.cell().timestampMicros() / 1_000));
+    }
+    try (var table = hbase.getTable(source)) {
+      boolean[] exists = table.exists(gets);
+      return IntStream.range(0, exists.length)
+          .filter(i -> exists[i] == present)
+          .mapToObj(versions::get)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean compare(List<Family> families, List<ByteString> splits) {

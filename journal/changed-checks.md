@@ -396,3 +396,4 @@ A second independent reader checked the restorations above.
 Nobody has checked that simulated witnesses no longer reach a node 2 s away, or that `UnreadRepliesTest` now names its callers.
 
 `ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get. Nobody else has checked that.
+Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).

@@ -19,6 +19,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
+| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open |
+| N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | CN16, GW6 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md) | fixed where a gateway can tell |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md) | open |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
@@ -321,6 +323,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
 | AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
 | GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
+| GW20 (N20) | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
+| N59 | [A new node used a catalog that was too old to tell its format](catalog-that-told-no-format-was-used.md) | fixed |
+| GW19 | [The alteration of another family began a wide row's read again](other-familys-alteration-restarted-a-row.md) | fixed |
+| GW18 | [A gateway uploaded a large write many times over a slow link](large-write-was-uploaded-many-times.md) | fixed |
+| GW17 | [A gateway whose clock was slow had its idempotency tokens forgotten](slow-clock-lost-its-tokens.md) | fixed |
 | GW16 | [A backup that waited for its turn was not found](waiting-backup-was-not-found.md) | fixed |
 | CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed |
 | N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |

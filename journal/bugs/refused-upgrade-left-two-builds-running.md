@@ -16,4 +16,4 @@ Earlier builds tell none, and that cannot be refused without also refusing those
 
 **What it cost.** One more field in a reply of the catalog. One folder of another format now keeps a whole machine from starting.
 
-**What is left.** A catalog of format 1 does not say so. A server or coordinator that is started beside one by `refloat run`, or on a machine with no folder, is not stopped.
+**What was left.** A catalog of format 1 does not say so. [That is refused too by now](catalog-that-told-no-format-was-used.md).

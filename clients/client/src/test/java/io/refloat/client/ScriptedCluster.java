@@ -172,6 +172,7 @@ final class ScriptedCluster {
     final List<WriteRequest> requests = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
+    int clusterVersion;
 
     /** Answers to writes are held until this is complete. */
     CompletableFuture<Boolean> answers = completedFuture(true);
@@ -214,7 +215,8 @@ final class ScriptedCluster {
       requests.add(request);
       return WriteReply.newBuilder()
           .addAllOutcomes(request.getChangesList().stream().map(onChange).toList())
-          .setProgress(Progress.newBuilder().setCreditBytes(creditBytes))
+          .setProgress(
+              Progress.newBuilder().setCreditBytes(creditBytes).setClusterVersion(clusterVersion))
           .build();
     }
   }

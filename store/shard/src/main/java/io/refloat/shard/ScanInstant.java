@@ -91,8 +91,9 @@ final class ScanInstant {
     Expiry used =
         firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
     expiry = used;
-    altered = firstPiece != null && used.fingerprint() != firstSchema;
-    return new ReadPlan(selection, used).trustingCounts(readsKept);
+    var plan = new ReadPlan(selection, used);
+    altered = firstPiece != null && plan.fingerprint() != firstSchema;
+    return plan.trustingCounts(readsKept);
   }
 
   /** That of the last plan. */

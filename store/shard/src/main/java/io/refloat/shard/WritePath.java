@@ -295,7 +295,11 @@ final class WritePath {
     boolean putsExpiredCells = horizons.notePuts(builder);
     unflushedTombstones = builder.addTombstonesTo(unflushedTombstones());
     Outcome.Decided outcome = builder.outcome();
-    append(bytes, new EditHeader(change.id(), outcome, timestamp));
+    ChangeId id =
+        change.id().lastsFromArrival()
+            ? change.id().decidedAt(host.now().micros() / 1000)
+            : change.id();
+    append(bytes, new EditHeader(id, outcome, timestamp));
     judged.noteChange(lastCounter, expiry, change.isBlind());
     if (!putsExpiredCells) {
       return lastEdit;

@@ -8,6 +8,7 @@ import static io.refloat.shard.fixture.Words.show;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.fixture.Background;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
@@ -53,6 +54,29 @@ class CutRowTest {
     assertThat(piece(after).rowChanged()).isTrue();
     var inPieces = new RowPosition(after.family(), after.qualifier(), 0, 0, 0, 0);
     assertThat(show(piece(inPieces).rows().getFirst())).containsExactly("g:keep=untouched");
+  }
+
+  @Test
+  void onlyTheAlterationOfASelectedFamilyBeginsARowAgain() {
+    shard.write("row", put("g:1", "x"), put("g:2", "x"));
+    Selection onlyG = new Selection(List.of("g"), List.of(), 1, 0, 0, 0);
+    RowPosition after = requireNonNull(piece(onlyG, null).cut());
+
+    cluster.alter(TestCluster.G, new FamilySpec(300, "h", 1, 1_000_000));
+    assertThat(piece(onlyG, after).rows()).flatMap(Words::show).containsExactly("g:2=x");
+
+    cluster.alter(new FamilySpec(TestCluster.G.id(), "g", 77, 0));
+    assertThat(piece(onlyG, after).rowChanged()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N36", failsWith = "the rest of the row")
+  void aRowIsReadOnAfterItsShardHasMoved() {
+    shard.write("row", put("g:1", "x"), put("g:2", "x"));
+    RowPosition after = piece(null).cut();
+    shard = cluster.open(shard.crash());
+
+    assertThat(piece(after).rows()).as("the rest of the row").isNotEmpty();
   }
 
   @Test
@@ -229,7 +253,11 @@ class CutRowTest {
   }
 
   private Page piece(@Nullable RowPosition after) {
+    return piece(EVERYTHING, after);
+  }
+
+  private Page piece(Selection selection, @Nullable RowPosition after) {
     var range = new KeyRange(bytes("row"), bytes("row\0"));
-    return shard.shard().scan(new ScanSpec(range, EVERYTHING, after, 10, 1));
+    return shard.shard().scan(new ScanSpec(range, selection, after, 10, 1));
   }
 }

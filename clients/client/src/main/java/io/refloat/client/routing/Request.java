@@ -72,6 +72,9 @@ final class Request {
   /** How often a server has refused it for its time on the way. */
   int timesHeldUp;
 
+  /** When its last copy with a bound on that time was made. */
+  volatile long copiedNanos;
+
   String lastTrouble = "no server answered";
 
   Request(RequestKind kind, String table, @Nullable TablePin pin, ByteString row, Message body) {

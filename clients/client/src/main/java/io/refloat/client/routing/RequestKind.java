@@ -47,6 +47,7 @@ enum RequestKind {
   private static final int FIRST_TRANSIT_MILLIS = 250;
 
   private static final int MOST_DOUBLINGS = 8;
+  private static final int LEAST_BYTES_PER_MILLI = 64;
 
   final int maxBatch;
 
@@ -172,8 +173,7 @@ enum RequestKind {
         .anyMatch(it -> ((Change) it.request.body).getTimeoutMillis() > 0)) {
       request.setSentAt(clocks.at(batch.server(), batch.nowNanos()));
       if (version.allows(ClusterVersion.V9)) {
-        int refusals = batch.attempts().stream().mapToInt(it -> it.timesHeldUp).max().orElse(0);
-        request.setMostTransitMillis(FIRST_TRANSIT_MILLIS << Math.min(refusals, MOST_DOUBLINGS));
+        request.setMostTransitMillis(allowTransit(batch));
       }
     }
     for (Attempt attempt : batch.attempts()) {
@@ -188,6 +188,28 @@ enum RequestKind {
       request.addChanges(change);
     }
     return request.build();
+  }
+
+  /**
+   * Each refusal costs an upload. So a copy also gets twice as long as the last one took, as far as
+   * its size can explain that.
+   */
+  private static int allowTransit(Batch batch) {
+    int refusals = 0;
+    long tookNanos = 0;
+    long bytes = 0;
+    for (Attempt attempt : batch.attempts()) {
+      Request request = attempt.request;
+      refusals = Math.max(refusals, attempt.timesHeldUp);
+      if (attempt.timesHeldUp > 0 && request.copiedNanos != 0) {
+        tookNanos = Math.max(tookNanos, batch.nowNanos() - request.copiedNanos);
+      }
+      request.copiedNanos = batch.nowNanos();
+      bytes += request.bytes;
+    }
+    long forUpload =
+        Math.min(2 * TimeUnit.NANOSECONDS.toMillis(tookNanos), bytes / LEAST_BYTES_PER_MILLI);
+    return (int) Math.max(FIRST_TRANSIT_MILLIS << Math.min(refusals, MOST_DOUBLINGS), forUpload);
   }
 
   private static Reply replyOf(WriteReply reply) {

@@ -74,19 +74,22 @@ class LeaderSearchTest {
 
   @Test
   void aLeaderOfAnotherFormatIsNotUsed() {
-    var reply =
-        LocateReply.newBuilder()
-            .setLeading(true)
-            .setCatalog(1)
-            .setFormat(ClusterVersion.NEWEST.number() + 1)
-            .build();
+    assertALeaderIsNotUsed(ClusterVersion.NEWEST.number() + 1, "this process is too old");
+  }
+
+  @Test
+  void norIsOneThatIsTooOldToTellItsFormat() {
+    assertALeaderIsNotUsed(0, "this process is too new");
+  }
+
+  private static void assertALeaderIsNotUsed(int format, String why) {
+    var reply = LocateReply.newBuilder().setLeading(true).setCatalog(1).setFormat(format).build();
     var routes = new Routes().add(CatalogAdminGrpc.getLocateMethod(), _ -> completedFuture(reply));
     try (var network = new GrpcNetwork();
         var leader = network.listen(new Address("127.0.0.1", 0), routes)) {
       var client = new CatalogClient(network, Environment.system(), List.of(leader.address()));
 
-      assertThatThrownBy(() -> client.status(TROUBLE))
-          .hasMessageContaining("this process is too old");
+      assertThatThrownBy(() -> client.status(TROUBLE)).hasMessageContaining(why);
     }
   }
 

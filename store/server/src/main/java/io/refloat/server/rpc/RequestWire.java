@@ -75,7 +75,8 @@ final class RequestWire {
     var shared = change.getSharedId();
     requireKnown(shared);
     long stamp = shared.getStamp() == 0 ? change.getStamp() : shared.getStamp();
-    return new ChangeId(shared.getClientId(), shared.getNumber(), stamp, 0);
+    return new ChangeId(
+        shared.getClientId(), shared.getNumber(), stamp, 0, Sender.UNKNOWN, shared.getStamp() == 0);
   }
 
   /**

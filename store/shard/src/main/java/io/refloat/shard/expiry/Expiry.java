@@ -6,6 +6,7 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.Schema;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,10 +88,14 @@ public final class Expiry {
     return schema.equals(earlier.schema) && ahead.equals(earlier.ahead);
   }
 
-  /** Differs whenever another for the same reading of the time might hide other cells. */
-  public long fingerprint() {
-    return schema.fingerprint()
-        + (schema.limitsAge() ? now.steps().hashCode() : 0)
-        + ((long) ahead.hashCode() << Integer.SIZE);
+  /**
+   * Differs whenever another for the same reading of the time might hide other cells of these
+   * families.
+   */
+  public long fingerprint(Set<Integer> familyIds) {
+    Schema read = schema.withOnly(familyIds);
+    return read.fingerprint()
+        + (read.limitsAge() ? now.steps().hashCode() : 0)
+        + ((long) ahead.only(it -> familyIds.contains(it.family())).hashCode() << Integer.SIZE);
   }
 }

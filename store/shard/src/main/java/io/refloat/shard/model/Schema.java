@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ public final class Schema {
     return families.equals(families())
         ? this
         : new Schema(table, tableName, familySet.lastId(), families, wholeMillis);
+  }
+
+  public Schema withOnly(Set<Integer> familyIds) {
+    List<FamilySpec> families =
+        byId.values().stream().filter(it -> familyIds.contains(it.id())).toList();
+    return new Schema(table, tableName, familySet.lastId(), families, wholeMillis);
   }
 
   /** Only for logs. */

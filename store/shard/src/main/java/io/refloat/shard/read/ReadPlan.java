@@ -135,6 +135,11 @@ public final class ReadPlan {
     return expiry;
   }
 
+  /** Differs whenever the selected families or their limits do. Not cheap. */
+  public long fingerprint() {
+    return expiry.fingerprint(parts.keySet());
+  }
+
   /** Whether a put is too old to be returned, and so the rest of its column too. */
   boolean isTooOld(Part part, long timestamp) {
     return timestamp < part.lowestTimestamp()

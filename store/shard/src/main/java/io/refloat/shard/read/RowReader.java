@@ -140,7 +140,7 @@ final class RowReader {
         first.epoch(),
         first.counter(),
         plan.expiry().now().micros(),
-        plan.expiry().fingerprint(),
+        plan.fingerprint(),
         at.timestamp(),
         plan.filters().maxCells() == 0 ? 0 : countedIn(at.family()),
         at.versions());

@@ -19,6 +19,7 @@ import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import java.io.ByteArrayInputStream;
@@ -760,6 +761,18 @@ class StoreCommandsTest {
     }
     assertThat(succeed("scan half --tsv").out()).isEmpty();
     assertThatThrownBy(scanOfATableThatIsDropped("--json")::json).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @KnownBug(id = "N20", failsWith = "cut off")
+  void norDoesAScanWhoseLastLinesAnotherProgramHasDropped() {
+    succeed("table create shortened --family m");
+    importInto("shortened", "a\tm:q\tv\nb\tm:q\tv\n");
+    String whole = succeed("scan shortened --tsv").out();
+
+    Invocation part = importInto("shortened", whole.substring(0, whole.indexOf("b\t")));
+
+    assertThat(part.err()).contains("cut off");
   }
 
   private static Invocation scanOfATableThatIsDropped(String form) {

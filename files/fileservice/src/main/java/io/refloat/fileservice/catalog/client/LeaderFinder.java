@@ -200,7 +200,9 @@ final class LeaderFinder {
     }
     racks.put(member, reply.getRack());
     var active = new ClusterVersion(reply.getFormat());
-    if (reply.getFormat() != 0 && !network.version().supported().contains(active)) {
+    // A leader that tells no format is older than any whose data we can read.
+    if ((reply.getFormat() != 0 || reply.getLeading())
+        && !network.version().supported().contains(active)) {
       // Servers and coordinators have no folder that would stop them from writing ours into it.
       cannotJoin.put(member, network.version().supported().mismatch("this process", active));
       doubt(member);
