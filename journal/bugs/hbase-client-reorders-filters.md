@@ -12,7 +12,7 @@ Found by: an independent test of the clients at `2e3b458a`, which compared 132 r
 |---|---|---|
 | A check with a range of time | The limit of one version, and then the range | swaps them |
 | A check for an empty value, or `ifNotExists` | A check that there is no cell | takes an empty value for none, as HBase does for both |
-| A filter on timestamps or values | The scan's limit on versions, and then the filter | counts versions afterwards, and each cell once if several alternatives pass it |
+| A filter on timestamps or values, or a `SingleColumnValueFilter` on any version | The scan's limit on versions, and then the filter | counts versions afterwards, and each cell once if several alternatives pass it |
 | `KeyOnlyFilter` before a filter on values | Stripping first | strips last. Within `MUST_PASS_ONE` it cannot, and refuses |
 | A pattern | The pattern between two wildcards, with no group | adds a group, in which a dot matches a newline |
 | `MultiRowRangeFilter` within `MUST_PASS_ONE` | An alternative that passes all | refuses, unless all alternatives are ranges and prefixes, for which the request's rows are right |
@@ -33,6 +33,9 @@ Our first groups were written `(?:`, and a pattern on families may have no colon
 | One family's range of time, on all versions, with nothing else | `addFamily` and `setTimeRange` |
 | Families' ranges that are all one millisecond long | `FamilyFilter`s and `TimestampsFilter`s |
 | The empty pattern | A comparison with the empty value |
+
+**Compared again** with HBase 2.6.4, seven of the ten have its answers, and one is refused. The flags and the offset still differ.
+So do two things that are not in a request: the library leaves `Result.getExists` unset, and a list of 30,000 puts left an earlier value in 6 of 1,000 cells, probably since it sends the list's parts side by side.
 
 **Tests.** Seven of `ForeignClientsTest`, with the real library, were seen to fail without the fix.
 

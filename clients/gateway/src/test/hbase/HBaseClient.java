@@ -189,7 +189,10 @@ void olderVersions(Table table) throws Exception {
   expect("[f1]", stamps(table, new Get(Q).setFilter(valueLike("q"))));
   expect("[f1]", stamps(table, new Get(Q).addColumn(F, Q).setTimeRange(1, 9).setFilter(valueLike("q"))));
   expect("[f2, f1]", stamps(table, new Get(Q).readVersions(2).setFilter(anyOf(valueLike("."), valueLike("g")))));
-  expect("[]", stamps(table, new Get(Q).setFilter(new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q))));
+  var older = new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q);
+  expect("[]", stamps(table, new Get(Q).setFilter(older)));
+  older.setLatestVersionOnly(false);
+  expect("[f2, g1]", stamps(table, new Get(Q).setFilter(older)));
 }
 
 void keysAndValues(Table table) throws Exception {

@@ -137,14 +137,20 @@ record MeantRead(RowFilter filter, Set<String> onlyFamilies) {
     for (int i = 0;
         i < links.size() && leavesOf(links.get(i)).noneMatch(MeantRead::needsLimitFirst);
         i++) {
-      if (leavesOf(links.get(i))
-          .anyMatch(it -> it.hasTimestampRangeFilter() || RowFilters.isOnValues(it))) {
+      if (leavesOf(links.get(i)).anyMatch(MeantRead::picksAmongVersions)) {
         place = i + 1;
       }
     }
     links.add(place, parts.get(limit));
     links.addAll(0, parts.subList(0, limit));
     return chainOf(links);
+  }
+
+  /** A condition is a SingleColumnValueFilter, which has its own limit if it wants the newest. */
+  private static boolean picksAmongVersions(RowFilter filter) {
+    RowFilter test = filter.hasCondition() ? filter.getCondition().getPredicateFilter() : filter;
+    return leavesOf(test).noneMatch(RowFilter::hasCellsPerColumnLimitFilter)
+        && leavesOf(test).anyMatch(it -> it.hasTimestampRangeFilter() || RowFilters.isOnValues(it));
   }
 
   private static boolean needsLimitFirst(RowFilter filter) {
