@@ -156,6 +156,7 @@ The rest of this page lists every decision, by area.
 - [Counting a request before it is parsed](decisions/requests-before-parsing.md)
 - [Chaos on two cores, first attempt: four causes, and no slack](decisions/starved-backlog.md)
 - [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](decisions/starved-restart.md). *The slow start has been removed.*
+- [Chaos on two cores, third attempt: know when processors are short](decisions/cpu-pressure.md)
 - [Why shards stayed away after faults had healed](decisions/liveness-after-faults.md)
 - [One link at a time](decisions/liveness-one-link-at-a-time.md)
 

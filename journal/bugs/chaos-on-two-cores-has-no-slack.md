@@ -108,6 +108,13 @@ The machine's load was 70 to 180 on 32 cores, and just after the third run its h
 A coordinator was active only 30 to 48 s after the start, and opens then took another 20 to 35 s. The profile is flat. Until a coordinator is active, compilers take 37%, network threads 27% and the main threads 17%. Afterwards network threads take 40%, about half of it inside gRPC and Netty, and compilers 19%.
 Not tried: a server that gives no credit while it has shards to open, and putting picocli, which is loaded from its jar at each start, into the start-up cache.
 
+## Nodes know when they are starved
+
+[A third attempt](../decisions/cpu-pressure.md) found that most of the work after a cold start was what lateness itself set off. Each process now measures its waits for a processor, and does less of that meanwhile. That page has each change's gain and cost.
+
+`StarvedStoreTest` counts a simulated cluster's calls while every message is up to 400 ms late: about 145 a second, against 220 when nodes are not told of the slowdown, as before. Its first draft had 200 ms, where the gain is only a tenth, and too unsteady to assert.
+`RequestSchedulerTest` shows that opens go before the backlog.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

@@ -64,6 +64,32 @@ public interface Environment {
     return Runtime.getRuntime().availableProcessors();
   }
 
+  /** 1 while this process gets a processor when it wants one, and up to 10 while it is starved. */
+  default double slowdown() {
+    return 1;
+  }
+
+  /** Whether processors are so short that work which can wait should. */
+  default boolean isStarved() {
+    return slowdown() >= 5;
+  }
+
+  /**
+   * A wait before work that is only done in case something is wrong: a poll, a retry, or a call to
+   * more peers. It is {@code usual} times the {@link #slowdown}, but at most {@code mostTimes}
+   * that. Where processors are short everything is late, and such work would take what is left of
+   * them. Never for a limit on which a right answer depends.
+   */
+  default Duration stretched(Duration usual, int mostTimes) {
+    double times = Math.min(slowdown(), mostTimes);
+    return times <= 1 ? usual : Duration.ofNanos((long) ((double) usual.toNanos() * times));
+  }
+
+  /** The same, by the whole slowdown. */
+  default Duration stretched(Duration usual) {
+    return stretched(usual, Integer.MAX_VALUE);
+  }
+
   /** Randomness for the calling thread. Use it at once rather than keeping it. */
   RandomGenerator random();
 

@@ -18,11 +18,13 @@ import org.slf4j.LoggerFactory;
 final class SystemEnvironment implements Environment {
   private static final long MACHINE = bootId();
   private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
+  private static final CpuPressure PRESSURE = new CpuPressure(System.nanoTime());
 
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE, Runnable::run);
 
   private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
-  private final TimerQueue alarms = new TimerQueue(work -> named("refloat-alarms", daemon(work)));
+  private final TimerQueue alarms =
+      new TimerQueue(work -> named("refloat-alarms", daemon(work)), PRESSURE.newSampler());
 
   private final Metrics metrics;
   private final Executor runner;
@@ -60,6 +62,11 @@ final class SystemEnvironment implements Environment {
   @Override
   public Duration cpuTime() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  @Override
+  public double slowdown() {
+    return PRESSURE.slowdown();
   }
 
   @Override

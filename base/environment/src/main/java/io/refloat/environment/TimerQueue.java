@@ -30,11 +30,13 @@ final class TimerQueue {
   private final AtomicLong numbers = new AtomicLong();
   private final long origin = System.nanoTime();
   private final Thread thread;
+  private final Runnable afterSleep;
 
   /** Until when the thread may sleep. While it looks at the actions, any new one must wake it. */
   private volatile long wakesAt = Long.MAX_VALUE;
 
-  TimerQueue(ThreadFactory threads) {
+  TimerQueue(ThreadFactory threads, Runnable afterSleep) {
+    this.afterSleep = afterSleep;
     thread = threads.newThread(() -> EndlessLoop.repeat(this::runOrAwaitFirst));
   }
 
@@ -60,6 +62,7 @@ final class TimerQueue {
       // An action may have left an interrupt behind, with which parking would not wait.
       Thread.interrupted();
       LockSupport.parkNanos(this, next - now());
+      afterSleep.run();
     } else if (actions.remove(first.getKey()) != null) {
       first.getValue().run();
     }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TimerQueueTest {
-  private final TimerQueue alarms = new TimerQueue(TimerQueueTest::daemon);
+  private final TimerQueue alarms = new TimerQueue(TimerQueueTest::daemon, () -> {});
 
   @Test
   void aFullHeapDoesNotEndItsThread() {

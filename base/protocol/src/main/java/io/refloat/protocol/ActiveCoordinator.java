@@ -146,7 +146,7 @@ public final class ActiveCoordinator {
     }
     if (active == null && !urgentSearchDue) {
       urgentSearchDue = true;
-      environment.after(SEARCH_WHEN_LOST, () -> searchAgain(true));
+      environment.after(environment.stretched(SEARCH_WHEN_LOST), () -> searchAgain(true));
     } else if (active != null && !searchDue) {
       searchDue = true;
       environment.after(SEARCH_WHEN_WAITING, () -> searchAgain(false));

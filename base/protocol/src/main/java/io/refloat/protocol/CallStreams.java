@@ -27,6 +27,10 @@ final class CallStreams {
           "refloat.files.Catalog/Heartbeat",
           "refloat.files.Copies/Follow");
 
+  /** Rare in a healthy cluster, but among the most frequent where everything is late. */
+  private static final Set<String> SINCE_VERSION_10 =
+      Set.of("refloat.files.Lengths/Keep", "refloat.control.Membership/Witness");
+
   /** Small calls for which clients' requests wait. */
   private static final Set<String> AWAITED =
       Set.of(
@@ -47,6 +51,9 @@ final class CallStreams {
 
   /** Whether a caller uses the stream that a port {@linkplain #mayShare offers}. */
   static boolean shares(MethodDescriptor<?, ?> method, VersionGate version) {
+    if (SINCE_VERSION_10.contains(method.getFullMethodName())) {
+      return version.allows(ClusterVersion.V10);
+    }
     return hasNoStreamInVersion5(method) ? version.allows(ClusterVersion.V6) : mayShare(method);
   }
 
@@ -55,8 +62,9 @@ final class CallStreams {
    * writes, and the calls that never cease.
    */
   static boolean mayShare(MethodDescriptor<?, ?> method) {
-    return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
+    return isOfClients(method)
         || CEASELESS.contains(method.getFullMethodName())
+        || SINCE_VERSION_10.contains(method.getFullMethodName())
         || hasNoStreamInVersion5(method);
   }
 
@@ -66,6 +74,10 @@ final class CallStreams {
    */
   static boolean mayUseClientsLoops(MethodDescriptor<?, ?> method) {
     return AWAITED.contains(method.getFullMethodName());
+  }
+
+  static boolean isOfClients(MethodDescriptor<?, ?> method) {
+    return DataGrpc.SERVICE_NAME.equals(method.getServiceName());
   }
 
   static boolean readsRows(MethodDescriptor<?, ?> method) {

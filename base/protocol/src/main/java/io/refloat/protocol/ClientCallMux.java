@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.calls.Answered;
@@ -26,6 +27,9 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
    * With hundreds of servers, a client makes only a few calls a second on each stream.
    */
   private static final int LEEWAY = 2;
+
+  /** Starved nodes call each other so seldom that each call would have a stream of its own. */
+  private static final int MOST_STRETCH = 3;
 
   private final ClientCall<Asked, Answered> call;
   private final Deadline deadline;
@@ -52,8 +56,8 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
   }
 
   /** The deadline of a stream that is opened now for calls with this timeout. */
-  static Deadline deadlineFor(Duration timeout) {
-    return Deadline.after(withLeeway(timeout), TimeUnit.NANOSECONDS);
+  static Deadline deadlineFor(MethodDescriptor<?, ?> method, Duration timeout) {
+    return Deadline.after(withLeeway(method, timeout), TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -76,9 +80,9 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
 
   /** Like {@link #ask}, but gives null, and sends nothing, if the call needs another stream. */
   synchronized @Nullable CompletableFuture<ByteString> tryAsk(
-      ByteString request, Duration timeout) {
+      MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
     long left = deadline.timeRemaining(TimeUnit.NANOSECONDS);
-    boolean suits = left >= timeout.toNanos() && left <= withLeeway(timeout);
+    boolean suits = left >= timeout.toNanos() && left <= withLeeway(method, timeout);
     return suits && !retired && failure == null ? ask(request) : null;
   }
 
@@ -145,7 +149,10 @@ final class ClientCallMux extends ClientCall.Listener<Answered> implements CallF
     unanswered.clear();
   }
 
-  private static long withLeeway(Duration timeout) {
-    return timeout.toNanos() + timeout.toNanos() / LEEWAY;
+  private static long withLeeway(MethodDescriptor<?, ?> method, Duration timeout) {
+    long leeway = timeout.toNanos() / LEEWAY;
+    long stretch = Math.min((long) Environment.system().slowdown(), MOST_STRETCH);
+    return timeout.toNanos()
+        + (stretch == 1 || CallStreams.isOfClients(method) ? leeway : stretch * leeway);
   }
 }

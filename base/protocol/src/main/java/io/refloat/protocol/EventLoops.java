@@ -14,6 +14,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The network's threads. Each set is made on first use, and shared by the process. */
@@ -35,6 +37,13 @@ final class EventLoops {
         new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("acceptor", true), handlers());
 
     private Common() {}
+
+    /** Blocks until each loop has done what was queued for it. */
+    static void awaitTurn() {
+      var turns = new ArrayList<CompletableFuture<?>>();
+      GROUP.forEach(loop -> turns.add(CompletableFuture.runAsync(() -> {}, loop)));
+      turns.forEach(CompletableFuture::join);
+    }
   }
 
   /** Loops on which clients' requests arrive. */

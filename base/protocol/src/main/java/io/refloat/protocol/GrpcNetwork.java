@@ -100,7 +100,13 @@ public final class GrpcNetwork implements Network, Network.Gradual {
     this.guard = new ClusterGuard(version);
     this.tls = tls;
     this.metrics = metrics;
-    paths = new PeerPaths(this::openChannel, Timeouts.DEFAULT, metrics);
+    paths = new PeerPaths(this::openChannel, this::awaitTurnOfLoops, Timeouts.DEFAULT, metrics);
+  }
+
+  private void awaitTurnOfLoops() {
+    if (listens) {
+      EventLoops.Common.awaitTurn();
+    }
   }
 
   /** The channel to a peer, for streams. */

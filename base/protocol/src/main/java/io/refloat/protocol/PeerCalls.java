@@ -61,13 +61,13 @@ final class PeerCalls {
       MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
     ClientCallMux current = streamsByMethod.get(method.getFullMethodName());
     CompletableFuture<ByteString> reply =
-        current == null ? null : current.tryAsk(request, patience.usual());
+        current == null ? null : current.tryAsk(method, request, patience.usual());
     return reply == null ? askOnNewStream(method, request, patience) : reply;
   }
 
   private CompletableFuture<ByteString> askOnNewStream(
       MethodDescriptor<?, ?> method, ByteString request, RetryPatience patience) {
-    Deadline deadline = ClientCallMux.deadlineFor(patience.usual());
+    Deadline deadline = ClientCallMux.deadlineFor(method, patience.usual());
     Deadline last =
         deadline.offset(patience.longest().minus(patience.usual()).toNanos(), NANOSECONDS);
     Context context = untilStalled(deadline, last, patience.usual());

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
@@ -106,6 +107,24 @@ class OverloadTest {
           long sent = driver.nanos();
           table.write(RowChange.of("after").put("f", "q", "v"));
           assertThat(driver.since(sent)).isLessThan(ofMillis(2 * HINT_MILLIS));
+        });
+  }
+
+  @Test
+  @KnownBug(id = "N55", failsWith = "a write ten seconds after the overload")
+  void soDoesOneThatIsShorterThanTheDefaultTimeout() {
+    capacity = CAPACITY / 5;
+    run(
+        ClientOptions.DEFAULT,
+        (driver, table, server) -> {
+          offer(driver, table, 3 * capacity, 30);
+          offer(driver, table, capacity / 2, 10);
+          long sent = driver.nanos();
+          table.write(RowChange.of("after").put("f", "q", "v"));
+
+          assertThat(driver.since(sent))
+              .as("a write ten seconds after the overload")
+              .isLessThan(ofMillis(2 * HINT_MILLIS));
         });
   }
 
@@ -210,6 +229,10 @@ class OverloadTest {
   }
 
   private void run(Script script) {
+    run(ClientOptions.DEFAULT.withTimeout(TIMEOUT), script);
+  }
+
+  private void run(ClientOptions options, Script script) {
     Simulation.run(
         1,
         simulation -> {
@@ -218,7 +241,7 @@ class OverloadTest {
           server.creditBytes = 32 << 10;
           server.onChange = _ -> serve(simulation.elapsed());
           cluster.assign(1, "", "", server);
-          Table table = cluster.connect(ClientOptions.DEFAULT.withTimeout(TIMEOUT)).table("t");
+          Table table = cluster.connect(options).table("t");
           table.write(RowChange.of("warm").put("f", "q", "v"));
           script.run(simulation.driver(), table, server);
         });

@@ -15,6 +15,7 @@ public final class StorageProbe implements AutoCloseable {
   private final Environment environment;
   private final Thread thread;
   private volatile long answeredNanos;
+  private volatile Duration pause = EVERY;
 
   /** Probes from now until it is closed. */
   public StorageProbe(SharedStorage storage, Environment environment) {
@@ -27,7 +28,7 @@ public final class StorageProbe implements AutoCloseable {
 
   /** How long an answer has been overdue, or zero. */
   public Duration unansweredFor() {
-    Duration overdue = environment.since(answeredNanos).minus(EVERY);
+    Duration overdue = environment.since(answeredNanos).minus(pause);
     return overdue.isNegative() ? Duration.ZERO : overdue;
   }
 
@@ -39,7 +40,7 @@ public final class StorageProbe implements AutoCloseable {
   private void probeUntilInterrupted() {
     try {
       while (!Thread.currentThread().isInterrupted()) {
-        environment.sleep(EVERY);
+        environment.sleep(pause);
         probe();
       }
     } catch (InterruptedException e) {
@@ -51,6 +52,7 @@ public final class StorageProbe implements AutoCloseable {
     try {
       storage.probe();
       answeredNanos = environment.nanos();
+      pause = environment.stretched(EVERY, 3);
     } catch (StorageException e) {
       // The answer stays overdue, which is all that there is to tell.
     }

@@ -127,7 +127,7 @@ final class FailoverMonitor implements AutoCloseable {
 
   private void lookLater() {
     if (!closed) {
-      environment.after(FailureDetector.TICK, this::look);
+      environment.after(environment.stretched(FailureDetector.TICK, 4), this::look);
     }
   }
 

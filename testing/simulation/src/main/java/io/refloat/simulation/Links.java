@@ -31,6 +31,8 @@ public final class Links {
     public static final Weather CALM = new Weather(0, 0, 0, Duration.ZERO);
   }
 
+  long calls;
+
   Links(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -136,5 +138,10 @@ public final class Links {
 
   private boolean happens(double share) {
     return share > 0 && scheduler.random().nextDouble() < share;
+  }
+
+  /** How many calls all nodes have made so far, apart from streams. */
+  public long calls() {
+    return calls;
   }
 }

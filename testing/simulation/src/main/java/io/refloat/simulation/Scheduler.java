@@ -24,6 +24,9 @@ final class Scheduler {
   private long digest;
   private @Nullable Halt halt;
 
+  /** See {@link Simulation#showSlowdown}. */
+  double slowdown = 1;
+
   private record Timer(long due, long number, Runnable action) implements Comparable<Timer> {
     @Override
     public int compareTo(Timer other) {

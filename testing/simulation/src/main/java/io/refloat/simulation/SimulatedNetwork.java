@@ -54,6 +54,7 @@ final class SimulatedNetwork implements Network {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    links.calls++;
     var reply = new CompletableFuture<R>();
     Environment.Alarm deadline =
         node.after(

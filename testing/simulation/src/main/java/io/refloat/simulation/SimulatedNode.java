@@ -175,6 +175,11 @@ public final class SimulatedNode implements Environment {
   }
 
   @Override
+  public double slowdown() {
+    return scheduler.slowdown;
+  }
+
+  @Override
   public boolean repeatsFromSeed() {
     return true;
   }

@@ -66,6 +66,11 @@ public final class Simulation {
     return new SimulatedNode(host, scheduler, links);
   }
 
+  /** Has every node believe that it is so short of processors. Work still takes no time. */
+  public void showSlowdown(double slowdown) {
+    scheduler.slowdown = slowdown;
+  }
+
   /** The network between the hosts. */
   public Links links() {
     return links;

@@ -9,6 +9,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
@@ -163,7 +164,9 @@ final class PeerChannel implements AutoCloseable {
   }
 
   private void reconnectIfDue() {
-    if (cannotConnect() && System.nanoTime() - lastReconnectNanos > RECONNECT_EVERY.toNanos()) {
+    if (cannotConnect()
+        && System.nanoTime() - lastReconnectNanos
+            > Environment.system().stretched(RECONNECT_EVERY).toNanos()) {
       lastReconnectNanos = System.nanoTime();
       channel.resetConnectBackoff();
     }

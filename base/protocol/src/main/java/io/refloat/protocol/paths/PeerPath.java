@@ -68,6 +68,7 @@ final class PeerPath extends Channel {
   private boolean unconnected;
 
   private long signsOfLife;
+  private long refusedTicks;
   private boolean closed;
 
   PeerPath(Address address, PeerPaths paths) {
@@ -117,6 +118,10 @@ final class PeerPath extends Channel {
         && !current.cannotConnect();
   }
 
+  synchronized boolean isSilent() {
+    return silentTicks > 0;
+  }
+
   synchronized double slowness() {
     return slowness;
   }
@@ -131,7 +136,7 @@ final class PeerPath extends Channel {
     long signs;
     synchronized (this) {
       slowness *= SLOWNESS_KEPT;
-      if (hasHeard(channel) || !wanted) {
+      if (hasHeard(channel) || !wanted || isStillStarting(channel)) {
         return;
       }
       silentTicks++;
@@ -139,11 +144,13 @@ final class PeerPath extends Channel {
       unconnected |= channel.cannotConnect();
       double usualTicks = channel.cannotConnect() ? 0 : Math.max(slowness, commonSlowness);
       double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_OF_PATIENCE);
-      pingDue = silentTicks >= TICKS_UNTIL_PING + (int) patience && ping.isDone();
+      pingDue =
+          silentTicks >= TICKS_UNTIL_PING + (int) (patience + paths.ticksOfStarvation())
+              && ping.isDone();
       firstPing = pingDue && pingedAtTicks == 0;
       pingedAtTicks = firstPing ? silentTicks : pingedAtTicks;
       searchDue = pingedAtTicks > 0 && beginsSearch(patience);
-      lasting = silentTicks >= TICKS_UNTIL_LASTING;
+      lasting = silentTicks >= TICKS_UNTIL_LASTING + TICKS_UNTIL_SEARCH * paths.ticksOfStarvation();
     }
     if (pingDue) {
       CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
@@ -158,6 +165,13 @@ final class PeerPath extends Channel {
     if (searchDue) {
       search(channel, signs, lasting);
     }
+  }
+
+  /** Where processors are short, so many ticks count as one for a peer that has never listened. */
+  private synchronized boolean isStillStarting(PeerChannel channel) {
+    return signsOfLife == 0
+        && channel.cannotConnect()
+        && ++refusedTicks % Math.round(paths.environment.slowdown()) != 0;
   }
 
   private synchronized boolean beginsSearch(double patience) {

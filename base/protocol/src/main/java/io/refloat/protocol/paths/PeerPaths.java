@@ -47,6 +47,7 @@ public final class PeerPaths implements AutoCloseable {
   final Environment environment = Environment.system();
   final Metrics.Counter changes;
 
+  private final Runnable awaitOwnLoops;
   private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
   private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
   private final RelayService relay = new RelayService(this);
@@ -55,7 +56,13 @@ public final class PeerPaths implements AutoCloseable {
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile boolean closed;
 
-  public PeerPaths(ChannelFactory channels, Timeouts timeouts, Metrics metrics) {
+  /**
+   * {@code awaitOwnLoops} returns once the threads that read the channels have had a turn. While
+   * they are behind, every peer seems silent, and pings would only put them further behind.
+   */
+  public PeerPaths(
+      ChannelFactory channels, Runnable awaitOwnLoops, Timeouts timeouts, Metrics metrics) {
+    this.awaitOwnLoops = awaitOwnLoops;
     this.channels = channels;
     this.timeouts = timeouts;
     changes =
@@ -198,19 +205,27 @@ public final class PeerPaths implements AutoCloseable {
 
   /** Several round trips on any network that a cluster spans. */
   Duration roundTrips() {
-    return tick().dividedBy(5);
+    return environment.stretched(tick().dividedBy(5));
   }
 
   private void tickUntilClosed() {
     try {
       while (!closed) {
         environment.sleep(tick());
-        double common = commonSlowness();
+        if (oldestFirst.stream().anyMatch(PeerPath::isSilent) && environment.slowdown() > 1) {
+          awaitOwnLoops.run();
+        }
+        double common = Math.max(commonSlowness(), ticksOfStarvation());
         oldestFirst.forEach(path -> path.tick(common));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** How long any answer may take, if its sender is as short of processors as this process. */
+  double ticksOfStarvation() {
+    return (environment.slowdown() - 1) / 3;
   }
 
   /** The second slowest peer's: one may be slow by itself, but two suggest a busy machine. */

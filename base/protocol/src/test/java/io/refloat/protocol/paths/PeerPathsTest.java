@@ -66,7 +66,10 @@ class PeerPathsTest {
   private final Address nowhere = new Address("127.0.0.1", silence.getLocalPort());
   private final PeerPaths caller =
       new PeerPaths(
-          this::channel, Timeouts.DEFAULT.withSilence(Duration.ofSeconds(1)), Metrics.NONE);
+          this::channel,
+          () -> {},
+          Timeouts.DEFAULT.withSilence(Duration.ofSeconds(1)),
+          Metrics.NONE);
 
   PeerPathsTest() throws IOException {}
 

@@ -19,6 +19,7 @@ class RelayThreadsTest {
               (socket, peer) -> {
                 throw new AssertionError("nobody is called");
               },
+              () -> {},
               Timeouts.DEFAULT,
               Metrics.NONE));
 

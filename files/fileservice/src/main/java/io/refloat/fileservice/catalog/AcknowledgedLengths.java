@@ -70,6 +70,7 @@ final class AcknowledgedLengths {
   private volatile OptionalLong uncommittedSinceNanos = OptionalLong.empty();
   private volatile long tickedNanos;
   private volatile long interruptedNanos;
+  private volatile boolean isResting;
   private volatile boolean closed;
 
   AcknowledgedLengths(
@@ -190,6 +191,7 @@ final class AcknowledgedLengths {
   private void recordUntilClosed() {
     try {
       while (!closed) {
+        restIfStarved();
         environment.sleep(untilNext(Duration.ZERO));
         RecordAcknowledged batch = takeOldest();
         if (batch.getSegmentsCount() > 0) {
@@ -198,6 +200,15 @@ final class AcknowledgedLengths {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A starved catalog is late anyway, so it says so, and lets the keepers cover for it. */
+  private void restIfStarved() throws InterruptedException {
+    isResting = environment.isStarved() && hasKeepers();
+    if (isResting) {
+      interruptedNanos = environment.nanos();
+      environment.sleep(Duration.ofMillis(LONGEST_GAP_MILLIS));
     }
   }
 
@@ -216,7 +227,7 @@ final class AcknowledgedLengths {
 
   private boolean isLate() {
     long now = environment.nanos();
-    return now - uncommittedSinceNanos.orElse(now) > gap().toNanos() / 2;
+    return isResting || now - uncommittedSinceNanos.orElse(now) > gap().toNanos() / 2;
   }
 
   private synchronized void remember(SegmentId id, long length) {

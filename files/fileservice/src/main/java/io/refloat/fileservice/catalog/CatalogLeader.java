@@ -309,7 +309,7 @@ final class CatalogLeader implements AutoCloseable {
         environment.sleep(NodeLiveness.TICK);
         bindOnceBegun();
         acknowledged.tick();
-        liveness.tick();
+        liveness.tick(environment.isStarved());
         news.tick();
         if (ticks % ticksBetweenCalls == 0) {
           uncallable.beginRound();

@@ -87,13 +87,15 @@ final class NodeLiveness {
     return overdue;
   }
 
-  void tick() {
+  /** A leader that {@code isStarved} hears everybody late. */
+  void tick(boolean isStarved) {
+    int stretch = isStarved ? 2 : 1;
     var late = new ArrayList<String>();
     for (NodeRecord node : leadership.state().nodes().all()) {
       int ticks = node.alive() ? silentTicks.merge(node.name(), 1, Integer::sum) : 0;
-      if (ticks >= ticksUntilOverdue) {
+      if (ticks >= stretch * ticksUntilOverdue) {
         late.add(node.name());
-        if (ticks % ticksUntilDead == 0) {
+        if (ticks >= stretch * ticksUntilDead && ticks % ticksUntilDead == 0) {
           log.warn("File node {} at {} has gone silent", node.name(), node.address());
           record(node.withAlive(false));
         }

@@ -177,7 +177,7 @@ final class ChainReader implements LogReader {
   }
 
   private Duration stretched(Duration usual) {
-    return usual.plus(lookups.times(2));
+    return environment.stretched(usual, 4).plus(lookups.times(2));
   }
 
   private boolean watchAll(Duration wait) {

@@ -106,7 +106,8 @@ final class PeerHealth {
   private long lagNanos() {
     Latency known = Objects.requireNonNull(scatter.get());
     long usual = isRecent(known.atNanos) ? SCATTERS_PER_LAG * known.expectedNanos() : 0;
-    return Math.max(timeouts.lag().toNanos(), Math.min(usual, timeouts.late().toNanos()));
+    long wanted = Math.max(usual, environment.stretched(timeouts.lag()).toNanos());
+    return Math.max(timeouts.lag().toNanos(), Math.min(wanted, timeouts.late().toNanos()));
   }
 
   /**

@@ -153,7 +153,7 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private void awaitNews() {
     try {
-      news.await(nodes.timeouts().lagCheck());
+      news.await(nodes.environment().stretched(nodes.timeouts().lagCheck()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while writing " + path, e);

@@ -52,6 +52,9 @@ final class ReplicatedLogWriter implements LogWriter {
   /** Followers' news rides on the next batch. Sent alone, it costs about as much as an append. */
   private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(50);
 
+  /** Few enough that no announcement is late for it. */
+  private static final int MOST_TICKS_AT_ONCE = 5;
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final NamespaceClient names;
@@ -263,8 +266,9 @@ final class ReplicatedLogWriter implements LogWriter {
   /** One alarm a tick, and not one for every batch. */
   private void keepTicking() {
     if (!ticking.getAndSet(true)) {
+      Duration tick = nodes.timeouts().lagCheck();
       environment.after(
-          nodes.timeouts().lagCheck(),
+          queue.bytes() == 0 ? tick : environment.stretched(tick, MOST_TICKS_AT_ONCE),
           () -> {
             ticking.set(false);
             // A step would wake a second thread, and between two appends it has nothing to do.

@@ -147,7 +147,7 @@ final class SegmentAllocator {
   private void run() {
     try {
       while (!stopping) {
-        work.await(CHECK_EVERY);
+        work.await(environment.stretched(CHECK_EVERY, 3));
         if (!stopping && !attempt(this::runRound)) {
           environment.sleep(PAUSE_AFTER_FAILURE);
           work.raise();

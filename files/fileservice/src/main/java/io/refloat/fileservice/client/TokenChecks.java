@@ -70,7 +70,9 @@ final class TokenChecks {
     if (!watching.getAndSet(true)) {
       Round oldest = watched.peek();
       Duration left = oldest == null ? Duration.ZERO : oldest.untilOverdue();
-      environment.after(left.isPositive() ? left : nodes.timeouts().lagCheck(), this::look);
+      environment.after(
+          left.isPositive() ? left : environment.stretched(nodes.timeouts().lagCheck()),
+          this::look);
     }
   }
 

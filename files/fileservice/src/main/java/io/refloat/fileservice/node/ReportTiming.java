@@ -57,6 +57,10 @@ final class ReportTiming {
 
   /** Sleeps until the next heartbeat, which passes over one record if there is no news for it. */
   void rest(BooleanSupplier takeNews) throws InterruptedException {
+    if (wasLate && environment.isStarved()) {
+      sleep(longestGap.multipliedBy(2)); // the keepers are told meanwhile, as often as ever
+      return;
+    }
     sleep(untilReport);
     if (!takeNews.getAsBoolean() && untilReport.plus(gap).compareTo(longestGap) <= 0) {
       sleep(gap);

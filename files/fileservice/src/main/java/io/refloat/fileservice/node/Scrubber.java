@@ -69,7 +69,7 @@ final class Scrubber implements AutoCloseable {
     int bucket = environment.random().nextInt(CopyFolder.BUCKETS);
     try {
       while (!Thread.currentThread().isInterrupted()) {
-        environment.sleep(REST_BETWEEN_BUCKETS);
+        environment.sleep(environment.stretched(REST_BETWEEN_BUCKETS));
         bucket = (bucket + 1) % CopyFolder.BUCKETS;
         scrubBucket(bucket);
       }

@@ -76,7 +76,7 @@ record InventoryChecker(
     due.forEach(node -> listed.put(node.name(), new ArrayList<>()));
     for (var sweep = new SegmentScan(namespace());
         !sweep.isOver();
-        environment.sleep(BETWEEN_STEPS)) {
+        environment.sleep(environment.stretched(BETWEEN_STEPS))) {
       sweep.advance(
           segment -> {
             for (String node : segment.nodes()) {

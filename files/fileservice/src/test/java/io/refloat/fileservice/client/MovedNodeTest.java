@@ -110,6 +110,7 @@ class MovedNodeTest extends FaultScenario {
                     Objects.requireNonNull(
                         ReflectionSupport.invokeMethod(
                             open, network, peers.contains(socket) ? NOBODY : socket, peer)),
+            () -> {},
             Timeouts.DEFAULT,
             Metrics.NONE));
     return network;

@@ -18,6 +18,9 @@ import java.util.function.Supplier;
 public final class DomainWatch implements AutoCloseable {
   private static final int ROUNDS_PER_LISTING = 8;
 
+  /** A lost rack is then still found well before its servers' own limit on silence. */
+  private static final int MOST_STRETCH = 4;
+
   private final Environment environment;
   private final Network network;
   private final Timeouts timeouts;
@@ -73,7 +76,10 @@ public final class DomainWatch implements AutoCloseable {
       if (watched.isEmpty() || ++rounds % ROUNDS_PER_LISTING == 0) {
         list();
       }
-      runRoundAfter(watched.isEmpty() ? pauseWhileEmpty() : timeouts.probeInterval());
+      runRoundAfter(
+          watched.isEmpty()
+              ? pauseWhileEmpty()
+              : environment.stretched(timeouts.probeInterval(), MOST_STRETCH));
       detector.excuse(late.toNanos() / timeouts.probeInterval().toNanos());
       targets = detector.nextRound();
       silent = detector.silentNodes();
@@ -93,7 +99,7 @@ public final class DomainWatch implements AutoCloseable {
    */
   private Duration pauseWhileEmpty() {
     return environment.since(startNanos).compareTo(timeouts.giveUp()) < 0
-        ? timeouts.probeInterval()
+        ? environment.stretched(timeouts.probeInterval())
         : timeouts.late();
   }
 

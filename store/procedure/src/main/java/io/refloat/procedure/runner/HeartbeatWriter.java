@@ -39,7 +39,9 @@ final class HeartbeatWriter implements AutoCloseable {
     try {
       for (environment.sleep(heartbeat); !closed; environment.sleep(heartbeat)) {
         Duration turn = commits.sinceCoreAppended();
-        if (turn.compareTo(heartbeat.multipliedBy(2)) >= 0 && turn.compareTo(longestTurn) < 0) {
+        Duration overdue =
+            environment.stretched(heartbeat, LeaderLoop.MOST_STRETCH).plus(heartbeat);
+        if (turn.compareTo(overdue) >= 0 && turn.compareTo(longestTurn) < 0) {
           commits.appendHeartbeat();
         }
       }

@@ -31,6 +31,9 @@ final class LeaderLoop<S, C, E> {
   private static final int FULL_BATCH_BYTES = 1 << 20;
   private static final int MAX_FALSE_STARTS = 5;
 
+  /** Of the time between heartbeats. A standby waits for ten of the usual. */
+  static final int MOST_STRETCH = 3;
+
   private final Context<S, C, E> context;
   private final Environment environment;
   private final Claim<S, C, E> claim;
@@ -205,7 +208,9 @@ final class LeaderLoop<S, C, E> {
   }
 
   private Duration untilHeartbeat() {
-    return context.settings().heartbeat().minus(commits.sinceLastAppend());
+    return environment
+        .stretched(context.settings().heartbeat(), MOST_STRETCH)
+        .minus(commits.sinceLastAppend());
   }
 
   private long clock() {

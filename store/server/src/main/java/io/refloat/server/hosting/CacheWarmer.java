@@ -65,7 +65,10 @@ public final class CacheWarmer {
   private void work() throws InterruptedException {
     for (Runnable task = nextTask(); task != null; task = nextTask()) {
       while (!lifetime.isOver() && mustYield()) {
-        lifetime.environment().sleep(MemtableAccounting.LOOK_EVERY);
+        MemtableAccounting.restBeforeNextLook(lifetime.environment());
+      }
+      if (lifetime.environment().isStarved()) {
+        continue; // a block that nobody asks for is then not worth its fetch
       }
       try {
         task.run();

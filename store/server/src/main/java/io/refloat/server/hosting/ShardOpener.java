@@ -209,7 +209,7 @@ public final class ShardOpener {
         memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
-      environment.sleep(MemtableAccounting.LOOK_EVERY);
+      MemtableAccounting.restBeforeNextLook(environment);
     }
   }
 

@@ -18,6 +18,7 @@ import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.SharedStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -147,7 +148,7 @@ public final class WitnessCalls {
 
   private CompletableFuture<ClockReading> askBriefly(String server) {
     CompletableFuture<ClockReading> call = askServer(server).copy();
-    Environment.Alarm late = environment.after(timeouts.lag(), () -> call.cancel(false));
+    Environment.Alarm late = environment.after(briefWait(), () -> call.cancel(false));
     return call.whenComplete(
         (_, failure) -> {
           late.cancel();
@@ -157,12 +158,16 @@ public final class WitnessCalls {
         });
   }
 
+  private Duration briefWait() {
+    return environment.stretched(timeouts.lag());
+  }
+
   private CompletableFuture<ClockReading> askServer(String server) {
     long sent = environment.nanos();
     return ask(Address.parse(server), HostingGrpc.getWitnessMethod())
         .whenComplete(
             (_, failure) -> {
-              if (failure == null && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
+              if (failure == null && environment.since(sent).compareTo(briefWait()) <= 0) {
                 slow.remove(server);
               }
             });

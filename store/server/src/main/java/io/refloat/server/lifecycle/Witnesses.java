@@ -59,6 +59,9 @@ public final class Witnesses implements AutoCloseable {
   private volatile boolean areGivenUp;
   private volatile boolean closed;
 
+  /** Only {@link #watch} uses it. */
+  private long looksSinceRound;
+
   // Guarded by this.
   private CompletableFuture<Boolean> latest = completedFuture(false);
   private @Nullable CompletableFuture<Boolean> next;
@@ -93,7 +96,8 @@ public final class Witnesses implements AutoCloseable {
 
   /**
    * Makes a round every heartbeat from now on, unless a coordinator on another machine has just
-   * agreed. It does not wait for the last round, whose questions may have been lost.
+   * agreed. It does not wait for the last round, whose questions may have been lost. A starved
+   * process makes fewer, and its requests ask for their own.
    */
   public void watch() {
     if (closed) {
@@ -102,7 +106,9 @@ public final class Witnesses implements AutoCloseable {
     environment.after(timeouts.heartbeat(), this::watch);
     LocalClock.State now = anchored.now();
     boolean isAgreed = now.monotonic() - agreedAt <= limits.period() + limits.drift();
-    if (now.isAnchored() && (!isAgreed || hasHeardALaterClock())) {
+    boolean isDue = ++looksSinceRound >= Math.round(environment.slowdown());
+    if (now.isAnchored() && ((!isAgreed && isDue) || hasHeardALaterClock())) {
+      looksSinceRound = 0;
       environment.start("compare-clocks", this::begin);
     }
     hostStop.refresh();

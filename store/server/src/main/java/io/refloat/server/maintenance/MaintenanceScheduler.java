@@ -175,7 +175,7 @@ public final class MaintenanceScheduler {
         lookOverShards(busy, recovering);
         restAfterLook(start);
       }
-      wasCalled = host.flushWanted().await(TICK);
+      wasCalled = host.flushWanted().await(host.lifetime().environment().stretched(TICK, 3));
     }
   }
 
@@ -218,7 +218,8 @@ public final class MaintenanceScheduler {
     addOverdue(sights, busy, due);
     queue.replace(due);
     flushABequest(sights, busy);
-    hasWorkLeft = !isExhausted() && compactions.startDue(sights, busy, recovering);
+    hasWorkLeft =
+        !isExhausted() && compactions.startDue(sights, busy, recovering || isStarvedByBacklog());
     for (ShardSample sight : sights) {
       sight.shard().reportCompactions();
       sight.shard().watchTime();
@@ -239,6 +240,10 @@ public final class MaintenanceScheduler {
       backlogEndsNanos = now + LONGEST_BACKLOG.toNanos();
     }
     return recovering || (now - backlogEndsNanos < 0 && host.log().isSlow());
+  }
+
+  private boolean isStarvedByBacklog() {
+    return host.lifetime().environment().isStarved() && isCatchingUp(false);
   }
 
   private boolean isBusy(boolean now) {
@@ -287,7 +292,8 @@ public final class MaintenanceScheduler {
             .filter(sight -> sight.hosted().ledger().isFlushAwaited())
             .collect(partitioningBy(sight -> sight.hosted().isLeaving()));
     requireNonNull(byClosing.get(true)).forEach(sight -> add(sight, FLUSHES_WITH_CLOSING, due));
-    requireNonNull(byClosing.get(false)).forEach(sight -> add(sight, FLUSHES_WITH_AWAITED, due));
+    int most = isStarvedByBacklog() ? 1 : FLUSHES_WITH_AWAITED;
+    requireNonNull(byClosing.get(false)).forEach(sight -> add(sight, most, due));
   }
 
   /**

@@ -41,7 +41,7 @@ final class MemtableCompactor {
           keep(hosted, shard);
         }
       }
-      environment.sleep(LOOK_EVERY);
+      environment.sleep(environment.stretched(LOOK_EVERY, 3));
     }
   }
 

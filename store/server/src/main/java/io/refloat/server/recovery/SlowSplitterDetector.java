@@ -91,7 +91,8 @@ final class SlowSplitterDetector {
     }
 
     boolean isWorthWaitingFor() {
-      if (!hasLeft(splitter) && stragglers.isLate(nanos(), 0)) {
+      if (!hasLeft(splitter)
+          && stragglers.isLate((long) ((double) nanos() / environment.slowdown()), 0)) {
         if (stragglers.isLate(nanos(), nanosFromOthersThan(splitter))) {
           leave("the other splitters are far quicker");
         } else if (stragglers.isLate(nanos(), nanosFromTheLog())) {

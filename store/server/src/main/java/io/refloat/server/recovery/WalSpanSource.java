@@ -161,7 +161,7 @@ final class WalSpanSource {
             .orElseGet(() -> send(heir.network(), splitter, wanted));
     do {
       try {
-        return Optional.of(environment.await(call, JUDGE_EVERY));
+        return Optional.of(environment.await(call, environment.stretched(JUDGE_EVERY)));
       } catch (ExecutionException e) {
         fetch.leave(String.valueOf(e.getCause()));
       } catch (TimeoutException _) {

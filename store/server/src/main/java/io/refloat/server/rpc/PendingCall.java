@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.LingerPolicy;
 import io.refloat.protocol.ReplyPace;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
@@ -37,6 +38,8 @@ final class PendingCall<A, R> {
 
   /** A client limits the calls that it has heard nothing of, so the first part comes sooner. */
   private static final Duration FIRST_HOLD = HOLD.dividedBy(100);
+
+  private static final Duration STARVED_GATHERING = HOLD.dividedBy(4);
 
   /** For a reply whose caller has just left another unread, if it is in the way of others. */
   private static final Duration AFTER_AN_UNREAD_REPLY = Duration.ofMillis(20);
@@ -85,6 +88,7 @@ final class PendingCall<A, R> {
   private @Nullable TrackedReply<R> asked;
   private Environment.@Nullable Alarm alarm;
   private boolean hasReplied;
+  private boolean isGathering;
   private boolean over;
 
   PendingCall(
@@ -241,12 +245,16 @@ final class PendingCall<A, R> {
       if (!hasReplied) {
         cancelAlarm();
       }
-      Duration hold = hasReplied ? HOLD : FIRST_HOLD;
+      Duration hold = hasReplied ? HOLD : environment.stretched(FIRST_HOLD);
       alarm = alarm != null ? alarm : environment.after(hold, this::sayStillAtWork);
+      return null;
+    }
+    if (itemsLeft > 0 && !evenIfEmpty && gathersMore()) {
       return null;
     }
     asked = null;
     hasReplied = true;
+    isGathering = false;
     cancelAlarm();
     var taken = new ArrayList<Answers<A>>();
     for (long before = readyBytes;
@@ -256,6 +264,19 @@ final class PendingCall<A, R> {
     }
     over = ready.isEmpty() && itemsLeft == 0;
     return new Part<>(reply, taken, over);
+  }
+
+  /** Each part costs a call, which on a starved machine is dearer than the answers in it. */
+  private boolean gathersMore() {
+    if (!environment.isStarved() || LingerPolicy.isWorthwhile(0, readyBytes)) {
+      return false;
+    }
+    if (!isGathering) {
+      isGathering = true;
+      cancelAlarm();
+      alarm = environment.after(STARVED_GATHERING, this::sayStillAtWork);
+    }
+    return true;
   }
 
   private void sayStillAtWork() {

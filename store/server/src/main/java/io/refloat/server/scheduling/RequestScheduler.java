@@ -33,6 +33,9 @@ public final class RequestScheduler implements AutoCloseable {
   private static final int STORAGE_SLOTS_IN_RECOVERY = STORAGE_SLOTS / 4;
   private static final int LEAST_STORAGE_SLOTS = 16;
 
+  /** Each step of an open queues for a processor behind all requests that hold a slot. */
+  private static final int STORAGE_SLOTS_IN_A_STARVED_RECOVERY = 4;
+
   /** Several full batches, so that a client's calls overlap. More would only queue here. */
   private static final int MOST_CREDIT_BYTES = 4 << 20;
 
@@ -147,6 +150,9 @@ public final class RequestScheduler implements AutoCloseable {
    * that clients keep their backlogs to themselves before any of them has to be refused.
    */
   public synchronized int credit(long table) {
+    if (isShortOfTimeToOpen()) {
+      return LEAST_CREDIT_BYTES;
+    }
     int most = shared ? MOST_SHARED_CREDIT_BYTES : MOST_CREDIT_BYTES;
     return Math.clamp(roomFor(table) / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, most);
   }
@@ -223,6 +229,10 @@ public final class RequestScheduler implements AutoCloseable {
     storage.resize(storageSlots());
   }
 
+  private boolean isShortOfTimeToOpen() {
+    return recovering && environment.isStarved();
+  }
+
   /** Notes the most memory that a read held while it had a slot for storage. */
   public void noteWaitingRead(long peakBytes) {
     long sample = Math.min(peakBytes, MemoryMeter.SMALL_READ_BYTES);
@@ -235,6 +245,9 @@ public final class RequestScheduler implements AutoCloseable {
    * and wait for the rest, and they would go on one at a time. A table takes half of the slots.
    */
   private int storageSlots() {
+    if (isShortOfTimeToOpen()) {
+      return STORAGE_SLOTS_IN_A_STARVED_RECOVERY;
+    }
     int most = recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS;
     return Math.clamp(
         budget.capacity() * 3 / 4 / Math.max(usualReadBytes.get(), 1), LEAST_STORAGE_SLOTS, most);

@@ -30,6 +30,7 @@ final class FenceCheck {
   private final Duration patience;
   private final Lifetime lifetime;
   private final SharedRounds rounds;
+  private final SharedRounds clockRounds;
 
   FenceCheck(
       WriteAheadLog log,
@@ -44,6 +45,7 @@ final class FenceCheck {
     this.patience = patience;
     this.lifetime = lifetime;
     this.rounds = new SharedRounds(this::ask, afterTurn);
+    this.clockRounds = new SharedRounds(this::askWithoutStoring, afterTurn);
   }
 
   /** True if no fence had finished at some moment after this call began. Never blocks. */
@@ -51,19 +53,31 @@ final class FenceCheck {
     return rounds.join();
   }
 
-  /** For a read that an append confirms. These answers need no disk, and so come first. */
+  /**
+   * For a read that an append confirms. These answers need no disk, and so come first. A shared
+   * round may not, but is far cheaper under a backlog.
+   */
   void askForClocks() {
-    log.confirmUnfenced(clocks);
+    if (lifetime.environment().isStarved()) {
+      clockRounds.join();
+    } else {
+      log.confirmUnfenced(clocks);
+    }
   }
 
   private CompletableFuture<Boolean> ask() {
+    return askWithoutStoring()
+        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append());
+  }
+
+  private CompletableFuture<Boolean> askWithoutStoring() {
     var unfenced = new CompletableFuture<Boolean>();
-    Environment.Alarm late = lifetime.environment().after(patience, () -> unfenced.complete(false));
+    Environment environment = lifetime.environment();
+    Environment.Alarm late =
+        environment.after(environment.stretched(patience), () -> unfenced.complete(false));
     log.confirmUnfenced(clocks)
         .whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
-    return unfenced
-        .whenComplete((_, _) -> late.cancel())
-        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append());
+    return unfenced.whenComplete((_, _) -> late.cancel());
   }
 
   /** The same by an append, which also takes the edits that are queued. */

@@ -82,7 +82,7 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
   private void watch() {
     if (!watching.getAndSet(true)) {
       environment.after(
-          timeouts.lagCheck(),
+          environment.stretched(timeouts.lagCheck()),
           () -> {
             watching.set(false);
             Round round = latest;
@@ -125,9 +125,9 @@ public final class StorageClockCheck implements TimeChecks.LogHolders {
 
     void look() {
       Duration waited = environment.since(beganNanos);
-      if (waited.compareTo(timeouts.lag()) >= 0) {
+      if (waited.compareTo(environment.stretched(timeouts.lag())) >= 0) {
         result.complete(false);
-      } else if (waited.compareTo(timeouts.lagCheck().dividedBy(2)) >= 0) {
+      } else if (waited.compareTo(environment.stretched(timeouts.lagCheck().dividedBy(2))) >= 0) {
         askTheRest();
       }
     }

@@ -182,6 +182,10 @@ abstract class NodeCommand extends Subcommand {
     var process = new NodeProcess(name, Environment.system(metrics));
     GrpcNetwork network = process.own(new GrpcNetwork(tls, metrics));
     registerVersions(metrics, network.version());
+    metrics.gauge(
+        "refloat_cpu_slowdown",
+        "1 while this node gets a processor when it wants one, and up to 10 while it is starved.",
+        process.environment()::slowdown);
     start(network, process);
     http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));

@@ -94,7 +94,8 @@ public final class CatalogClient {
    */
   public <Q, R> R callOften(
       MethodDescriptor<Q, R> method, Q request, Duration every, Duration patience) {
-    return run(new Call<>(method, request, Duration.ZERO, every, patience));
+    return run(
+        new Call<>(method, request, Duration.ZERO, environment.stretched(every, 2), patience));
   }
 
   private <Q, R> R run(Call<Q, R> call) {
@@ -180,7 +181,8 @@ public final class CatalogClient {
   private Duration slow() {
     return Duration.ofNanos(
         Math.min(
-            Math.max(SLOW_TIMES_THE_USUAL * usualNanos.get(), SLOW.toNanos()),
+            Math.max(
+                SLOW_TIMES_THE_USUAL * usualNanos.get(), environment.stretched(SLOW).toNanos()),
             oneTry.toNanos() / 3));
   }
 
@@ -222,7 +224,7 @@ public final class CatalogClient {
         }
         if (finder.leader() == null) {
           finder.search();
-          news.await(SLOW);
+          news.await(environment.stretched(SLOW));
         }
       } while (hasTime());
       String why =

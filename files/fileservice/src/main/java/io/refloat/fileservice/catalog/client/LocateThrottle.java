@@ -13,6 +13,7 @@ final class LocateThrottle {
   static final Duration HOLD = Duration.ofSeconds(2);
 
   private static final Backoff PAUSES = new Backoff(Duration.ofMillis(25), Duration.ofMillis(400));
+  private static final int MOST_STRETCH = 4;
 
   private final Environment environment;
   private boolean underWay;
@@ -34,7 +35,7 @@ final class LocateThrottle {
   Duration begin() {
     Duration hold = inARow == 0 ? Duration.ZERO : HOLD;
     inARow = hasPassed(HOLD) ? 1 : Math.min(inARow, Short.MAX_VALUE) + 1;
-    pause = PAUSES.after(inARow, environment.random());
+    pause = environment.stretched(PAUSES.after(inARow, environment.random()), MOST_STRETCH);
     askedNanos = environment.nanos();
     underWay = true;
     return hold;

@@ -34,6 +34,9 @@ final class ElectionTimeout {
   /** Delays on a busy machine have a long tail, so the next may be far worse than the last. */
   private static final int MARGIN = 4;
 
+  /** On a starved machine, one collection may stop a leader for most of a second. */
+  private static final int MOST_STRETCH = 5;
+
   private final Environment environment;
   private final Map<Address, Wait> waits = new HashMap<>();
   private long repliesAsLeader;
@@ -58,7 +61,10 @@ final class ElectionTimeout {
     double decayed =
         peakNanos * Math.pow(0.5, (environment.nanos() - peakAtNanos) / HALF_LIFE_NANOS);
     return Duration.ofNanos(
-        Math.clamp((long) decayed, SHORTEST.toNanos(), LONGEST_LASTING.toNanos()));
+        Math.clamp(
+            (long) decayed,
+            environment.stretched(SHORTEST, MOST_STRETCH).toNanos(),
+            LONGEST_LASTING.toNanos()));
   }
 
   /** From now on a message from {@code peer} is due within a heartbeat. */

@@ -94,10 +94,13 @@ final class FollowerAppender extends LogAppenderBase {
     work.raise();
   }
 
-  /** Ratis would beat more slowly as the timeout grows, which gives away half of the gain. */
+  /**
+   * Ratis would beat more slowly as the timeout grows, which gives away half of the gain. A starved
+   * leader does, and followers that are not starved then replace it.
+   */
   @Override
   public long getHeartbeatWaitTimeMs() {
-    long every = ElectionTimeout.HEARTBEAT.toMillis();
+    long every = ElectionTimeout.HEARTBEAT.toMillis() * (peers.environment().isStarved() ? 3 : 1);
     long sinceReply = getFollower().getLastRpcResponseTime().elapsedTimeMs();
     long sinceBeat = getFollower().getLastHeartbeatSendTime().elapsedTimeMs();
     return Math.min(

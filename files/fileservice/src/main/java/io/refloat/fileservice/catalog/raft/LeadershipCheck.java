@@ -48,7 +48,7 @@ final class LeadershipCheck {
         };
     first.forEach(answer -> answer.thenAccept(agrees -> runUnless(agrees, askRest)));
     allOf(first).thenRun(askRest);
-    Environment.Alarm late = environment.after(slow, askRest);
+    Environment.Alarm late = environment.after(environment.stretched(slow), askRest);
     return majority.whenComplete((_, _) -> late.cancel());
   }
 

@@ -63,6 +63,24 @@ class UnrecordedLengthsTest {
         });
   }
 
+  /** Starved nodes report to the catalog less often, and it records less often. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450, 600, 750, 2_000})
+  void soTheyDoIfAllAreShortOfProcessors(int starvedMillis) {
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        5,
+        it -> {
+          var trial = new OldCopies(it);
+          it.service.simulation.showSlowdown(10);
+          it.driver.sleep(Duration.ofMillis(starvedMillis));
+          trial.writeTheSixth(QUARTER);
+          trial.cutThePower();
+          trial.assertRefusedUntilTheThirdIsBack();
+        });
+  }
+
   @Test
   void aLoneMemberKeepsItWhereNoOtherFileNodeIsUp() {
     RepairScenario.runAtNewest(

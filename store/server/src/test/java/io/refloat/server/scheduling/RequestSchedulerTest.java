@@ -1,0 +1,49 @@
+package io.refloat.server.scheduling;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Deadline;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class RequestSchedulerTest {
+  private static final long TABLE = 1;
+
+  @Test
+  void aStarvedServerOpensItsShardsBeforeItTakesOnABacklog() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.driver();
+          var scheduler =
+              new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
+          int usualCredit = scheduler.credit(TABLE);
+          var begun = new AtomicInteger();
+          Supplier<Runnable> coldRead =
+              () -> {
+                begun.incrementAndGet();
+                return new CompletableFuture<Runnable>().join();
+              };
+          simulation.showSlowdown(10);
+          scheduler.yieldToRecovery(true);
+          for (int i = 0; i < 100; i++) {
+            scheduler.await(TABLE, 0, Deadline.after(node, ofMinutes(1)), coldRead, () -> {});
+          }
+          node.sleep(ofSeconds(1));
+          assertThat(begun).hasValueBetween(1, 4);
+          assertThat(scheduler.credit(TABLE)).isLessThan(usualCredit / 10);
+
+          scheduler.yieldToRecovery(false);
+          node.sleep(ofSeconds(1));
+          assertThat(begun).hasValueGreaterThan(7);
+          assertThat(scheduler.credit(TABLE)).isEqualTo(usualCredit);
+        });
+  }
+}
