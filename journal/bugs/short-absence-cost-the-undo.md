@@ -26,12 +26,12 @@ Three file nodes keep the exact answer, since repair has nowhere to copy to. On 
 | Widen `isForWantOfNodes` | `truncate --purge` waits on it, and would never make room while one node is dead |
 
 The grace is not stored, and at first a takeover after the node's return still lost the undo. The rerun of OT12 showed that this window is wide: 15 s after the return, the other disks had got nothing back.
-So a coordinator that begins amid a shortage, and finds undo that should have given way already, grants the half hour too.
-If the NameNode and the coordinators all restart, a DataNode's absence is noticed only if the NameNode has a file of hosts, or it was the last of a recorded rack.
+So a coordinator that begins amid a shortage, and finds undo that could give way, grants the half hour too. That also covers a NameNode that has restarted with the coordinators, and does not know whom it misses.
+At first only undo that was over 20 s old counted, which left out a drop just before a power cut.
 
 ## Tests
 
-Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared`, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
+Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared` with the case after it, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
 
 ## Cost
 

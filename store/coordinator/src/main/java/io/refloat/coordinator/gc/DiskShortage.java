@@ -74,17 +74,12 @@ final class DiskShortage {
     return !isExcused(space, state, now) && space.level() == StorageSpace.Level.EXHAUSTED;
   }
 
-  /**
-   * Undo that a predecessor has left standing in a shortage may have been spared for an absence.
-   */
+  /** A shortage that was there before this coordinator may come of an absence that it never saw. */
   private boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
-    boolean wasSpared =
-        !hasLooked
-            && (space.isShort() || space.isFull())
-            && worthDeleting(space, state).stream()
-                .anyMatch(it -> now.minus(it.head().clock()).compareTo(LASTING_IF_FULL) > 0);
+    boolean isInherited =
+        !hasLooked && (space.isShort() || space.isFull()) && !worthDeleting(space, state).isEmpty();
     hasLooked = true;
-    return grace.excuses(space.lackingNodes(space.lacksNodes() || wasSpared), now);
+    return grace.excuses(space.lackingNodes(space.lacksNodes() || isInherited), now);
   }
 
   private static Duration patienceWith(StorageSpace space) {

@@ -56,6 +56,22 @@ class UndoAndRoomTest extends SnapshotTestCase {
         });
   }
 
+  /** After a power cut, storage itself may not know that a node is missing. */
+  @Test
+  void soDoesOneThatStartsAmidAShortageJustAfterTheDrop() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          fillDisksFor(it, Duration.ofSeconds(1));
+          it.cluster().startCoordinator(it.cluster().storage);
+          fillDisksFor(it, Duration.ofMinutes(2));
+
+          assertThat(it.admin().snapshot(kept)).isPresent();
+        });
+  }
+
   @Test
   void anAbsenceExcusesAShortageForHalfAnHour() {
     run(
