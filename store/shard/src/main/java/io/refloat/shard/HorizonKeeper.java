@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 
@@ -52,8 +53,11 @@ final class HorizonKeeper {
   private record Logged(
       Horizons horizons, Map<Integer, Long> coveredBelow, CompletableFuture<Boolean> durable) {}
 
-  /** So that a writer that stays behind costs one more edit a second. */
+  /** So that a writer that stays behind costs one more edit a second in the same rows. */
   private static final long LAG_SLACK_MICROS = 1_000_000;
+
+  /** With so many lags, a shard joins those of different rows, and takes in the rows between. */
+  private static final int MOST_LAGS_APART = 8;
 
   private final ShardHost host;
   private final ShardSchema schema;
@@ -64,6 +68,9 @@ final class HorizonKeeper {
   // Written under the lock.
   private volatile Logged logged;
   private volatile TimeSteps steps;
+
+  /** By family id: the last horizon of the rows that no lag reaches. */
+  private final Map<Integer, Long> besideLags = new ConcurrentHashMap<>();
 
   /** Its cells may come from a release that hid them without logging anything. */
   private volatile boolean owesFirstHorizon;
@@ -97,6 +104,10 @@ final class HorizonKeeper {
 
   /** For a request that has chosen the edits that it sees. */
   Expiry expiry() {
+    if (!horizons().lags().all().isEmpty()
+        && schema.get().families().stream().anyMatch(it -> isHeldUp(it, host.expiry()))) {
+      raiseAndCommit(this::raiseBesideLags);
+    }
     // Taken before the time, or one that is logged in between would seem to be ahead of it.
     Horizons horizons = horizons();
     var expiry = new Expiry(schema.get(), host.expiry(), horizons);
@@ -172,11 +183,14 @@ final class HorizonKeeper {
 
   /** Logs how far an edit's sender is behind, under the lock and before the edit itself. */
   void noteSender(EditBuilder edit) {
-    for (WriterLag lag : edit.lagsOfSender(range)) {
+    for (WriterLag lag : edit.lagsOfSender()) {
       WriterLags known = horizons().lags();
       if (!known.cover(lag)) {
         WriterLag wider =
-            known.all().stream().reduce(lag.withSlack(LAG_SLACK_MICROS), WriterLag::absorbing);
+            known.all().stream()
+                .filter(
+                    it -> known.all().size() >= MOST_LAGS_APART || it.rows().overlaps(lag.rows()))
+                .reduce(lag.withSlack(LAG_SLACK_MICROS), WriterLag::absorbing);
         log(new Horizons(List.of(), new WriterLags(List.of(wider))), logged.coveredBelow());
         schema.follow(horizons().lags());
       }
@@ -205,6 +219,7 @@ final class HorizonKeeper {
       raiseTo(host::expiry);
     }
     steps = now.steps();
+    besideLags.clear();
     owesFirstHorizon = false;
   }
 
@@ -242,6 +257,38 @@ final class HorizonKeeper {
     }
     if (!raised.isEmpty()) {
       log(new Horizons(raised), covered);
+    }
+  }
+
+  /** Whether a lag holds the family's limit back, and the other rows are due a horizon. */
+  private boolean isHeldUp(FamilySpec family, ClusterInstant time) {
+    long due = family.oldestKeptWithoutLags(time);
+    return due > family.oldestKept(time)
+        && due > besideLags.getOrDefault(family.id(), 0L) + LAG_SLACK_MICROS;
+  }
+
+  /**
+   * The time hides cells by one limit for the whole shard, which waits for its slowest writer. So
+   * the cells of all other rows are hidden by horizons alone.
+   */
+  private void raiseBesideLags() {
+    if (edits.isStopped()) {
+      return;
+    }
+    List<FamilySpec> families = schema.get().families();
+    ClusterInstant time = host.expiry();
+    for (FamilySpec family : families) {
+      if (isHeldUp(family, time)) {
+        long due = family.oldestKeptWithoutLags(time);
+        List<Horizon> raised =
+            family.rowsWithoutLags(range, time).stream()
+                .map(rows -> new Horizon(family.id(), rows, edits.next(), due))
+                .toList();
+        if (!raised.isEmpty()) {
+          log(new Horizons(raised), logged.coveredBelow());
+        }
+        besideLags.put(family.id(), due);
+      }
     }
   }
 

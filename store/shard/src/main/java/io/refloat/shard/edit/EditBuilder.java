@@ -158,7 +158,8 @@ public final class EditBuilder {
   }
 
   /** One for each such family. */
-  public List<WriterLag> lagsOfSender(KeyRange rows) {
+  public List<WriterLag> lagsOfSender() {
+    var rows = new KeyRange(change.row(), Arrays.copyOf(change.row(), change.row().length + 1));
     ClusterInstant now = expiry.now();
     return stampedFromBehind.stream()
         .map(

@@ -36,11 +36,7 @@ public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestK
     if (!returned.wereAwayIn(loggedAt.epoch()) || !rows.overlaps(hole)) {
       return Stream.of(this);
     }
-    return Stream.of(
-            new KeyRange(KeyRange.ALL.start(), hole.start()),
-            new KeyRange(hole.end(), KeyRange.ALL.end()))
-        .filter(side -> !side.equals(KeyRange.ALL) && side.overlaps(rows))
-        .map(this::within);
+    return rows.without(hole).map(this::within);
   }
 
   Horizon within(KeyRange range) {

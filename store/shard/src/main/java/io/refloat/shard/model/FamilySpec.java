@@ -47,16 +47,32 @@ public record FamilySpec(
    * to every put, and another server may end it earlier, so it counts as a present one.
    */
   public long oldestKept(ClusterInstant now) {
-    long present = maxAgeMicros <= 0 ? 0 : inherited.oldestKept(now.oldestKept(maxAgeMicros));
-    long byCluster =
-        former.isEmpty() || !former.getLast().ending()
-            ? present
-            : Math.max(present, former.getLast().oldestKeptMicros());
+    long byCluster = oldestKeptWithoutLags(now);
     long oldest = byCluster;
     for (int i = 0; i < lags.size(); i++) {
       oldest = Math.min(oldest, lags.get(i).oldestKept(byCluster, now.steps().shiftMicros()));
     }
     return oldest;
+  }
+
+  /** The same for rows to which no slow writer has put anything. */
+  public long oldestKeptWithoutLags(ClusterInstant now) {
+    long present = maxAgeMicros <= 0 ? 0 : inherited.oldestKept(now.oldestKept(maxAgeMicros));
+    return former.isEmpty() || !former.getLast().ending()
+        ? present
+        : Math.max(present, former.getLast().oldestKeptMicros());
+  }
+
+  /** The parts of a range in which no lag keeps a cell at {@code now}. */
+  public List<KeyRange> rowsWithoutLags(KeyRange range, ClusterInstant now) {
+    long byCluster = oldestKeptWithoutLags(now);
+    List<KeyRange> parts = List.of(range);
+    for (WriterLag lag : lags) {
+      if (lag.oldestKept(byCluster, now.steps().shiftMicros()) < byCluster) {
+        parts = parts.stream().flatMap(it -> it.without(lag.rows())).toList();
+      }
+    }
+    return parts;
   }
 
   /** The former limits of the row with this key. */

@@ -2,6 +2,7 @@ package io.refloat.shard.model;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,21 @@ public record KeyRange(byte[] start, byte[] end) {
     return new KeyRange(
         Arrays.compareUnsigned(start, other.start) >= 0 ? start : other.start,
         endsFirst || other.end.length == 0 ? end : other.end);
+  }
+
+  /** The smallest range that covers both. */
+  public KeyRange span(KeyRange other) {
+    boolean endsLast = other.end.length > 0 && endsAfter(other.end, 0, other.end.length);
+    return new KeyRange(
+        Arrays.compareUnsigned(start, other.start) <= 0 ? start : other.start,
+        endsLast || end.length == 0 ? end : other.end);
+  }
+
+  /** What lies before the hole and after it, if anything does. */
+  public Stream<KeyRange> without(KeyRange hole) {
+    return Stream.of(new KeyRange(ALL.start, hole.start), new KeyRange(hole.end, ALL.end))
+        .filter(side -> !side.equals(ALL) && side.overlaps(this))
+        .map(this::intersect);
   }
 
   public boolean overlaps(KeyRange other) {

@@ -8,7 +8,7 @@ import io.refloat.environment.clock.ClockLimits;
  * expect. See journal/bugs/timestamps-without-right-clocks.md.
  *
  * @param limitsVersion the family's at the time
- * @param rows those of the shard that took them
+ * @param rows a range with all the rows that took them
  * @param untilMicros the cluster's time by which it had taken the last
  * @param shiftMicros the {@linkplain io.refloat.environment.TimeSteps shift} of that time
  */
@@ -62,7 +62,7 @@ public record WriterLag(
     return new WriterLag(
         family,
         limitsVersion,
-        rows,
+        rows.span(earlier.rows),
         Math.max(untilMicros, earlier.untilMicros),
         larger,
         Math.min(shiftMicros, earlier.shiftMicros));

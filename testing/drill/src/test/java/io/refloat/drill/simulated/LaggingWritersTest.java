@@ -20,6 +20,7 @@ import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -224,7 +225,6 @@ class LaggingWritersTest {
   }
 
   @Test
-  @KnownBug(id = "PC11", failsWith = "a cell of a day")
   void aSlowWriterHoldsUpTheExpiryOfNoOtherWritersCell() {
     run(
         Duration.ZERO,
@@ -244,6 +244,60 @@ class LaggingWritersTest {
 
           assertThat(cluster.has("old")).as("a cell of a day").isFalse();
         });
+  }
+
+  @Test
+  void everyRowOfASlowWriterLastsWhileThoseAroundThemExpire() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          List<String> rows = IntStream.range(0, 30).mapToObj(it -> "m" + it * 7 % 30).toList();
+          cluster.putAged("a", Duration.ofDays(1));
+          cluster.put("z");
+          putFromBehind(cluster, rows, "q");
+          cluster.limitAge(LIMIT);
+          assertThat(cluster.has("a")).isFalse();
+          assertThat(cluster.has("z")).isTrue();
+
+          Admin operator = cluster.machines.client.admin();
+          operator.run(OperationRequest.splitShard("t", copyFromUtf8("m2")));
+          operator.run(OperationRequest.compactTable("t"));
+          operator.run(OperationRequest.mergeShards("t", copyFromUtf8("a")));
+          operator.run(limit(LIMIT.multipliedBy(2)));
+          cluster.restartAfter(Duration.ZERO);
+
+          assertThat(cluster.has("a")).isFalse();
+          for (String row : rows) {
+            assertThat(cluster.has(row)).as(row).isTrue();
+          }
+        });
+  }
+
+  @Test
+  @KnownBug(id = "PC11", failsWith = "a cell of a day")
+  void aSlowWriterHoldsUpNoOtherCellOfItsRow() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          cluster.putAged("r", Duration.ofDays(1));
+          putFromBehind(cluster, List.of("r"), "slow");
+          cluster.limitAge(ofHours(1));
+
+          assertThat(cluster.machines.client.table("t").get("r").orElseThrow().cells())
+              .as("a cell of a day")
+              .hasSize(1);
+        });
+  }
+
+  private static void putFromBehind(Cluster cluster, List<String> rows, String qualifier) {
+    SimulatedNode slow = cluster.simulation.node("slow");
+    slow.jumpClock(Duration.ofDays(-2));
+    Table table = cluster.machines.clientOn(slow).table("t");
+    for (String row : rows) {
+      table.write(
+          RowChange.of(row)
+              .put("f", copyFromUtf8(qualifier), slow.wallMicros(), copyFromUtf8("v")));
+    }
   }
 
   /** Returns an operator whose clock is as far ahead as those of the cluster. */
