@@ -47,9 +47,6 @@ public final class MaintenanceScheduler {
   /** Deletes that free much space wait this part of the usual age: by default, half a minute. */
   private static final int SOONER_FOR_GARBAGE = 60;
 
-  /** What waited for a recovery has been answered after this long, or has run out of time. */
-  private static final Duration LONGEST_BACKLOG = Duration.ofMinutes(1);
-
   private static final int FLUSHES = 4;
 
   /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
@@ -94,7 +91,6 @@ public final class MaintenanceScheduler {
   private TimeSteps stepsAtLook = TimeSteps.NONE;
   private boolean hasWorkLeft;
   private long nextBequestNanos;
-  private long backlogEndsNanos;
   private int quietLooks = QUIET_LOOKS;
 
   public MaintenanceScheduler(
@@ -114,7 +110,6 @@ public final class MaintenanceScheduler {
     this.memory = memory;
     Lifetime lifetime = host.lifetime();
     nextBequestNanos = lifetime.environment().nanos();
-    backlogEndsNanos = nextBequestNanos;
     retryBudget = new DedupBudget(retryMemoryBytes, lifetime);
     flushes =
         new BackgroundJobs(
@@ -235,11 +230,7 @@ public final class MaintenanceScheduler {
    * is no reason to wait: on slow storage it would put compactions off for ever.
    */
   private boolean isCatchingUp(boolean recovering) {
-    long now = host.lifetime().environment().nanos();
-    if (recovering) {
-      backlogEndsNanos = now + LONGEST_BACKLOG.toNanos();
-    }
-    return recovering || (now - backlogEndsNanos < 0 && host.log().isSlow());
+    return recovering || (scheduler.hasRecoveredLately() && host.log().isSlow());
   }
 
   private boolean isStarvedByBacklog() {

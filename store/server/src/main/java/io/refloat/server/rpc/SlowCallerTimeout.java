@@ -58,7 +58,8 @@ final class SlowCallerTimeout implements Environment.Alarm {
     if (!left.isPositive() || isInTheWay.getAsBoolean()) {
       giveUp.run();
     } else {
-      lookAfter(LOOK_EVERY, left.minus(LOOK_EVERY));
+      // On a starved server, the caller's word may have come, and be waiting to be read.
+      lookAfter(environment.stretched(LOOK_EVERY, 3), left.minus(LOOK_EVERY));
     }
   }
 }

@@ -8,6 +8,7 @@ import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.budget.MemoryBudget.Reservation;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -51,6 +52,11 @@ public final class RequestScheduler implements AutoCloseable {
    */
   private static final int MOST_SHARED_CREDIT_BYTES = 768 << 10;
 
+  /** What waited for a recovery has been answered after this long, or has run out of time. */
+  private static final Duration LONGEST_BACKLOG = Duration.ofMinutes(1);
+
+  private static final Duration STARVED_TURN = Duration.ofMillis(50);
+
   /** The weight of the past in {@link #usualWaitNanos}. */
   private static final int SMOOTHING = 16;
 
@@ -68,6 +74,8 @@ public final class RequestScheduler implements AutoCloseable {
   private final AtomicLong usualReadBytes = new AtomicLong(MemoryMeter.SMALL_READ_BYTES / 2);
 
   private volatile boolean recovering;
+  private volatile long backlogEndsNanos;
+  private volatile long gaveWayNanos;
 
   // Guarded by this.
   private final Map<Long, Long> admittedByTable = new HashMap<>();
@@ -84,6 +92,8 @@ public final class RequestScheduler implements AutoCloseable {
   public RequestScheduler(Environment environment, MemoryBudget budget, Executor afterTurn) {
     this.environment = environment;
     this.budget = budget;
+    backlogEndsNanos = environment.nanos();
+    gaveWayNanos = backlogEndsNanos;
     turns = new TurnBudget(environment, afterTurn);
     // Dedicated, since cheap threads are never preempted, and would keep every other from running.
     workers = new WorkerPool(environment, "processor", processorSlots(false));
@@ -210,6 +220,7 @@ public final class RequestScheduler implements AutoCloseable {
         table,
         dueNanos,
         queued -> {
+          giveWayIfStarved();
           // One that did not queue always runs, so that the estimate cannot get stuck.
           long needed = queued ? 2 * usualWaitNanos.get() : 0;
           if (deadline.remaining().toNanos() <= needed) {
@@ -223,9 +234,32 @@ public final class RequestScheduler implements AutoCloseable {
         });
   }
 
+  /**
+   * A cheap thread that finds its blocks cached never waits, and would keep its processor until the
+   * queue is empty. Meanwhile no caller would be told that its call is still at work.
+   */
+  private void giveWayIfStarved() {
+    if (environment.isStarved() && environment.since(gaveWayNanos).compareTo(STARVED_TURN) > 0) {
+      gaveWayNanos = environment.nanos();
+      try {
+        environment.sleep(Duration.ZERO);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Whether clients may still have requests that waited for the last recovery. */
+  public boolean hasRecoveredLately() {
+    return environment.nanos() - backlogEndsNanos < 0;
+  }
+
   /** While shards are being recovered, fewer requests may wait for storage at once. */
   public void yieldToRecovery(boolean recovering) {
     this.recovering = recovering;
+    if (recovering) {
+      backlogEndsNanos = environment.nanos() + LONGEST_BACKLOG.toNanos();
+    }
     storage.resize(storageSlots());
   }
 
@@ -247,6 +281,9 @@ public final class RequestScheduler implements AutoCloseable {
   private int storageSlots() {
     if (isShortOfTimeToOpen()) {
       return STORAGE_SLOTS_IN_A_STARVED_RECOVERY;
+    }
+    if (environment.isStarved() && hasRecoveredLately()) {
+      return LEAST_STORAGE_SLOTS;
     }
     int most = recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS;
     return Math.clamp(

@@ -1,5 +1,6 @@
 package io.refloat.server.scheduling;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +45,34 @@ class RequestSchedulerTest {
           node.sleep(ofSeconds(1));
           assertThat(begun).hasValueGreaterThan(7);
           assertThat(scheduler.credit(TABLE)).isEqualTo(usualCredit);
+        });
+  }
+
+  @Test
+  void onAStarvedServerReadsThatNeverWaitLetOtherThreadsRun() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.driver();
+          var scheduler =
+              new RequestScheduler(node, new MemoryBudget(node, 32 << 20), Runnable::run);
+          var done = new AtomicInteger();
+          Supplier<Runnable> cachedRead =
+              () -> {
+                node.leap(ofMillis(10));
+                return done::incrementAndGet;
+              };
+          simulation.showSlowdown(10);
+          scheduler.yieldToRecovery(true);
+          scheduler.yieldToRecovery(false);
+          for (int i = 0; i < 1_000; i++) {
+            scheduler.await(TABLE, 0, Deadline.after(node, ofMinutes(1)), cachedRead, () -> {});
+          }
+          long start = node.nanos();
+          node.sleep(ofMillis(0));
+
+          assertThat(node.since(start)).isLessThan(ofSeconds(2));
+          simulation.await("all are done", ofMinutes(1), () -> done.get() == 1_000);
         });
   }
 }
