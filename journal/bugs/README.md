@@ -413,8 +413,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
-| CN11 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
-| CN14 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
+| CN11, BC2 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
+| CN14, BC1 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
@@ -422,3 +422,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | OT10, UN1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed |
+| BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |

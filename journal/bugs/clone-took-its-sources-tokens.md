@@ -1,6 +1,6 @@
 # A clone dropped writes whose tokens only its source had seen
 
-Id: CN14. Status: fixed.
+Id: CN14, BC1. Status: fixed.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -14,7 +14,9 @@ A shard keeps outcomes in its files, which a clone shares. A token was hashed wi
 
 ## Fix
 
-The table's name is part of the token. We left `start_time` out of it, since a caller that renews that at a retry would lose its protection.
+The table's name is part of the token. We left `start_time` out of it, since a caller that renews that at a retry would lose its protection. A table that is restored under its own name still knows its tokens.
+
+Our first fix added the name only from cluster version 10, so that all gateways would switch together. An independent test at `279dffef` showed that they do not (BC1): an idle gateway hears of the version late, and retries across the switch were applied twice. A build now has one way to make the id.
 
 ## Tests
 
@@ -22,4 +24,4 @@ The table's name is part of the token. We left `start_time` out of it, since a c
 
 ## Cost
 
-It needs cluster version 10, so that all gateways agree. A retry whose first attempt came before that version was finalized counts as a new write.
+A write whose attempts go through a gateway of `2e3b458a` and a later one is applied twice. `67bf8071` took no tokens.

@@ -1,6 +1,6 @@
 # A drop through a gateway was begun after its call had ended
 
-Id: CN11. Status: fixed.
+Id: CN11, BC2. Status: fixed.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -18,11 +18,13 @@ A gateway's operation is *attended*. The gateway first asks the coordinator for 
 
 We rejected the gateway's wall clock as the date, since it may be wrong. A cancellation by token would race with the stale submission.
 
-A caller whose connection breaks can still be overtaken within those 5 s, which is [N22](paused-gateway-sent-a-stale-write.md). Attendance is not stored, so after a takeover only the deadline and a living gateway's cancellation end the operation.
+A caller whose connection breaks can still be overtaken within those 5 s, which is [N22](paused-gateway-sent-a-stale-write.md).
+
+At first attendance was only in memory, and an independent test at `279dffef` lost a row by restarting the coordinator (BC2). It is now a flag of the stored submission. A successor begins the looks again, and commits no such operation until somebody has asked about it.
 
 ## Tests
 
-`AttendedOperationsTest`. Two of its cases were seen to fail with the call that gateways made before.
+`AttendedOperationsTest`. Two of its cases were seen to fail with the call that gateways made before, and the two with a takeover without their parts of the fix.
 
 ## Cost
 

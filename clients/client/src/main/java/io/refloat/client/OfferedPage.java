@@ -1,10 +1,12 @@
 package io.refloat.client;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Callbacks;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,11 @@ final class OfferedPage {
   static final class Unread {
     private final List<OfferedPage> oldestFirst = new ArrayList<>();
 
+    /** Where the oldest one with rows begins. */
+    synchronized Optional<ByteString> start() {
+      return oldestFirst.stream().filter(OfferedPage::hasRows).findFirst().map(it -> it.start);
+    }
+
     /** Takes all of their rows, and puts them before those of the next page. */
     synchronized List<Row> takeWith(List<Row> next) {
       return take(oldestFirst.size(), next);
@@ -55,6 +64,7 @@ final class OfferedPage {
   }
 
   private final CompletableFuture<List<Row>> page;
+  private final @Nullable ByteString start;
   private final Unread unread;
   private final Stage<List<Row>> first = new Stage<>();
 
@@ -65,7 +75,12 @@ final class OfferedPage {
   private volatile @Nullable List<Row> taken;
   private boolean isWithdrawn;
 
-  OfferedPage(CompletableFuture<List<Row>> page, Unread unread, Executor callbacks) {
+  OfferedPage(
+      CompletableFuture<List<Row>> page,
+      @Nullable ByteString start,
+      Unread unread,
+      Executor callbacks) {
+    this.start = start;
     this.page = page;
     this.unread = unread;
     Callbacks.whenDone(
@@ -78,7 +93,11 @@ final class OfferedPage {
 
   boolean isHandedOver() {
     Fate fate = fate();
-    return fate == Fate.TAKEN || fate == Fate.UNREAD;
+    return fate == Fate.TAKEN || (fate == Fate.UNREAD && !hasRows());
+  }
+
+  private boolean hasRows() {
+    return !page.join().isEmpty();
   }
 
   /** Makes way for the next offer, and says whether that must be of the same page. */
@@ -159,10 +178,12 @@ final class OfferedPage {
    * It is given up by a wait that ends in vain, until it is claimed again, or by being completed.
    */
   private final class Stage<T> extends CompletableFuture<T> {
+    private final AtomicBoolean isDecided = new AtomicBoolean();
     private volatile boolean isOverruled;
 
     boolean deliver(T value, @Nullable Throwable failure) {
-      return failure == null ? super.complete(value) : super.completeExceptionally(failure);
+      return isDecided.compareAndSet(false, true)
+          && (failure == null ? super.complete(value) : super.completeExceptionally(failure));
     }
 
     @Override
@@ -213,27 +234,35 @@ final class OfferedPage {
 
     @Override
     public boolean complete(T value) {
-      overrule();
-      return super.complete(value);
+      return overrule(() -> super.complete(value));
     }
 
     @Override
     public boolean completeExceptionally(Throwable failure) {
-      overrule();
-      return super.completeExceptionally(failure);
+      return overrule(() -> super.completeExceptionally(failure));
     }
 
     @Override
     public boolean cancel(boolean mayInterrupt) {
-      overrule();
-      return super.cancel(mayInterrupt);
+      return overrule(() -> super.cancel(mayInterrupt)) || isCancelled();
     }
 
-    private void overrule() {
-      if (!isDone()) {
-        isOverruled = true;
-        givenUp.put(this, Thread.currentThread());
+    /** The marks come first, since the completion runs the stages that look at them. */
+    private boolean overrule(BooleanSupplier completion) {
+      if (isDone() || !isDecided.compareAndSet(false, true)) {
+        return false;
       }
+      isOverruled = true;
+      Thread earlier = givenUp.put(this, Thread.currentThread());
+      if (completion.getAsBoolean()) {
+        return true;
+      }
+      // The stage before it has completed it meanwhile.
+      isOverruled = false;
+      if (earlier == null) {
+        givenUp.remove(this);
+      }
+      return false;
     }
 
     private T received(T value) {

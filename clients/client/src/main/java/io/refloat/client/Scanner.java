@@ -105,7 +105,8 @@ public final class Scanner implements Iterable<Row> {
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
     try {
-      offer = new OfferedPage(nextPage(router.scansWithOneTimeout(table)), unread, callbacks);
+      CompletableFuture<List<Row>> page = nextPage(router.scansWithOneTimeout(table));
+      offer = new OfferedPage(page, positionOfPending, unread, callbacks);
       return offer.future();
     } catch (RefloatException e) {
       return CompletableFuture.failedFuture(e);
@@ -123,14 +124,16 @@ public final class Scanner implements Iterable<Row> {
 
   /**
    * The start of what no page has looked at, or in a reversed scan its end; empty at the end, or at
-   * the scan's limit.
+   * the scan's limit. It passes a page once its rows have been looked at, or got from a wait.
    */
   public Optional<ByteString> position() {
     boolean isHandedOver =
         offer == null
             ? pending == null || pending.isCompletedExceptionally()
             : offer.isHandedOver();
-    return Optional.ofNullable(isHandedOver ? position : positionOfPending);
+    return unread
+        .start()
+        .or(() -> Optional.ofNullable(isHandedOver ? position : positionOfPending));
   }
 
   /** For a get, which ends in its time however little of its row matches. Returns this one. */

@@ -62,6 +62,24 @@ class ScannerTest {
   }
 
   @Test
+  void thePositionPassesNoPageThatNobodyHasRead() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var start = scanner.position();
+          CompletableFuture.allOf(scanner.nextPageAsync()).join();
+          assertThat(scanner.position()).isEqualTo(start);
+          var second = scanner.nextPageAsync();
+          CompletableFuture.allOf(second).join();
+          assertThat(scanner.position()).isEqualTo(start);
+
+          assertThat(second.join()).isNotEmpty();
+
+          assertThat(scanner.position()).isNotEqualTo(start);
+        });
+  }
+
+  @Test
   void aPageThatIsTakenByResultNowDoesNotComeAgain() {
     withTable(
         table -> {

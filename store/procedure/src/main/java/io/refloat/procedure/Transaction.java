@@ -34,15 +34,21 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
    *
    * @param dueMicros the {@link #timeOfDay} at which a later process rolls it back, or 0. Unlike
    *     the deadline, that draws nearer while no process is active
+   * @param attended whether its submitter has undertaken to wait for it
    * @throws OverloadedException if there is no memory for it or its token. One with {@link
    *     Token#NONE} is the application's own, and is never refused
    * @throws IllegalArgumentException if the token has been used for another request
    */
-  ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline, long dueMicros);
+  ProcedureId submit(
+      Procedure<S, C, E> procedure,
+      Token token,
+      Duration deadline,
+      long dueMicros,
+      boolean attended);
 
   /** The same, with no time of day. */
   default ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline) {
-    return submit(procedure, token, deadline, 0);
+    return submit(procedure, token, deadline, 0, false);
   }
 
   /** The same, with a token that is only a name. */
@@ -61,6 +67,9 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
 
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);
+
+  /** An attended procedure that an earlier process has left cannot commit until this is called. */
+  void confirmAttended(ProcedureId id);
 
   /**
    * The stored size of the live procedures that count against a new one with these locks: all of

@@ -47,6 +47,9 @@ public interface View<S> {
   /** Of the ended procedures that are remembered, up to {@code limit} by falling id. */
   List<ProcedureStatus> latestEnded(int limit);
 
+  /** The live procedures that were submitted as attended. */
+  List<ProcedureId> attended();
+
   /** Whether a procedure that asked for these locks now would have them at once. */
   boolean areFree(List<Lock> locks);
 

@@ -45,10 +45,7 @@ record IdempotencyToken(ByteString token, long firstSentMillis) {
       throw invalid("an idempotency token's start_time lies in the future, or before 1970");
     }
     // A clone remembers what its source did, so the token must tell the two apart.
-    ByteString scope =
-        version.allows(ClusterVersion.V10)
-            ? ByteString.copyFromUtf8(table + "/")
-            : ByteString.EMPTY;
+    ByteString scope = ByteString.copyFromUtf8(table + "/");
     return Optional.of(
         new IdempotencyToken(scope.concat(given.getToken()), TimeUnit.SECONDS.toMillis(start)));
   }

@@ -131,6 +131,7 @@ public final class AdminService {
     Token token = OperationParser.token(request);
     Duration deadline = OperationParser.deadline(request);
     String submitter = OperationParser.submitter(request);
+    boolean isAttended = request.getAttendedSinceMicros() != 0;
     CompletableFuture<Refusable> parsed;
     try {
       parsed = operationOf(request, token);
@@ -160,13 +161,17 @@ public final class AdminService {
                       Duration left = deadline.minus(timeUnderWay(request, transaction));
                       ProcedureId id =
                           transaction.submit(
-                              storable, token, left, dueMicros(request, left, transaction));
+                              storable,
+                              token,
+                              left,
+                              dueMicros(request, left, transaction),
+                              isAttended);
                       transaction.attribute(id, submitter);
                       if (refusal.isPresent()) {
                         transaction.cancel(id, refusal.get().asReason());
                       } else if (left.isZero()) {
                         transaction.cancel(id, "its deadline passed while it was on its way");
-                      } else if (request.getAttendedSinceMicros() != 0) {
+                      } else if (isAttended) {
                         attendance.require(id);
                       }
                       return Submission.of(transaction, id, refusal);

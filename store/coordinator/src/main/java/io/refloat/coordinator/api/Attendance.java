@@ -9,6 +9,7 @@ import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.View;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -23,9 +24,17 @@ final class Attendance {
 
   private final Engine<ClusterState, ClusterChange, ?> engine;
   private final Map<ProcedureId, Integer> looksInVain = new ConcurrentHashMap<>();
+  private final Set<ProcedureId> unconfirmed = ConcurrentHashMap.newKeySet();
 
   Attendance(Engine<ClusterState, ClusterChange, ?> engine) {
     this.engine = engine;
+    engine.post(
+        view -> {
+          for (ProcedureId id : view.attended()) {
+            unconfirmed.add(id);
+            require(id);
+          }
+        });
   }
 
   void require(ProcedureId id) {
@@ -36,6 +45,9 @@ final class Attendance {
 
   void noteAskedAbout(ProcedureId id) {
     looksInVain.replace(id, 0);
+    if (unconfirmed.remove(id)) {
+      engine.post(it -> it.confirmAttended(id));
+    }
   }
 
   private void lookLater(ProcedureId id) {

@@ -58,6 +58,7 @@ final class Lifecycle<S, C, E> {
     var definition =
         Definition.decode(progress.submitted().value(), ledger.domain().procedureCodec());
     RunningProcedure<S, C, E> run = admit(progress, definition);
+    run.awaitsSubmitter = progress.submitted().attended();
     String fault = progress.fault();
     if (fault != null && run.canRollBack()) {
       agenda.soon(() -> abort(run, fault));
@@ -73,7 +74,8 @@ final class Lifecycle<S, C, E> {
       @Nullable RunningProcedure<S, C, E> parent,
       Token token,
       long deadline,
-      long dueMicros) {
+      long dueMicros,
+      boolean attended) {
     ProcedureId id = ledger.nextId();
     boolean urgent = definition.urgent() || (parent != null && parent.urgent());
     ProcedureId parentId = parent == null ? null : parent.id();
@@ -86,6 +88,7 @@ final class Lifecycle<S, C, E> {
             urgent,
             deadline,
             dueMicros,
+            attended,
             agenda.wallMicros()));
     admit(ledger.progress(id), definition);
     return id;
@@ -96,7 +99,7 @@ final class Lifecycle<S, C, E> {
     boolean wouldCommit = run.atCommit() && run.canRollBack();
     if (wouldCommit && !agenda.timeLeft(run.progress.submitted()).isPositive()) {
       abort(run, TOO_LATE);
-    } else if (wouldCommit && awaitsTime(run)) {
+    } else if (wouldCommit && (awaitsTime(run) || run.awaitsSubmitter)) {
       scheduler.sleep(run, List.of(), agenda.in(LOOK_AGAIN));
     } else {
       proceed(run);
@@ -211,7 +214,8 @@ final class Lifecycle<S, C, E> {
       case Next.Join() -> {
         recorder.record(new Acted(run.id(), true));
         carryOut(run, draft);
-        draft.children.forEach(child -> submit(child, run, Token.NONE, EngineState.NEVER, 0));
+        draft.children.forEach(
+            child -> submit(child, run, Token.NONE, EngineState.NEVER, 0, false));
       }
       case Next.Wait(var keys, var limit) -> {
         // Asleep before its changes are applied, because they may be what wakes it.

@@ -53,12 +53,16 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
 
   @Override
   public ProcedureId submit(Procedure<S, C, E> procedure) {
-    return core.lifecycle.submit(define(procedure), null, Token.NONE, EngineState.NEVER, 0);
+    return core.lifecycle.submit(define(procedure), null, Token.NONE, EngineState.NEVER, 0, false);
   }
 
   @Override
   public ProcedureId submit(
-      Procedure<S, C, E> procedure, Token token, Duration deadline, long dueMicros) {
+      Procedure<S, C, E> procedure,
+      Token token,
+      Duration deadline,
+      long dueMicros,
+      boolean attended) {
     if (token.name().length() > MAX_TOKEN_LENGTH) {
       throw new IllegalArgumentException("a token has at most " + MAX_TOKEN_LENGTH + " characters");
     }
@@ -71,7 +75,7 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
           () -> core.scheduler.hasWaiters() && wouldBeFirstInLine(procedure.locks(ledger.state())));
     }
     return core.lifecycle.submit(
-        define(procedure), null, token, core.agenda.onLedgerIn(deadline), dueMicros);
+        define(procedure), null, token, core.agenda.onLedgerIn(deadline), dueMicros, attended);
   }
 
   @Override
@@ -168,6 +172,21 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   @Override
   public List<ProcedureStatus> latestEnded(int limit) {
     return statuses.latestEnded(limit);
+  }
+
+  @Override
+  public void confirmAttended(ProcedureId id) {
+    if (procedure(id).filter(it -> !it.ended()).isPresent()) {
+      core.scheduler.get(id).awaitsSubmitter = false;
+    }
+  }
+
+  @Override
+  public List<ProcedureId> attended() {
+    return core.scheduler.all().stream()
+        .filter(run -> run.progress.submitted().attended())
+        .map(RunningProcedure::id)
+        .toList();
   }
 
   @Override

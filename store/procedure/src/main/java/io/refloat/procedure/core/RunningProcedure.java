@@ -30,6 +30,9 @@ final class RunningProcedure<S, C, E> {
   boolean ended;
   boolean answered;
 
+  /** It is attended, and its submitter may have died with the process that took it. */
+  boolean awaitsSubmitter;
+
   /** How often its step has failed or asked to be retried. */
   int failures;
 

@@ -87,6 +87,7 @@ public final class Progress {
             old.urgent(),
             old.deadline(),
             old.dueMicros(),
+            old.attended(),
             old.wallMicros());
   }
 

@@ -24,6 +24,7 @@ public sealed interface Transition {
       boolean urgent,
       long deadline,
       long dueMicros,
+      boolean attended,
       long wallMicros)
       implements Transition {}
 

@@ -30,6 +30,7 @@ final class TransitionFormat {
   // The flags of a submission.
   private static final int URGENT = 1;
   private static final int DUE = 2;
+  private static final int ATTENDED = 4;
 
   private TransitionFormat() {}
 
@@ -65,7 +66,11 @@ final class TransitionFormat {
   static void writeSubmitted(Submitted submitted, RecordEncoder out) {
     out.id(submitted.id()).id(submitted.parent()).token(submitted.token()).bytes(submitted.value());
     boolean isDue = submitted.dueMicros() != 0;
-    out.int8((submitted.urgent() ? URGENT : 0) | (isDue ? DUE : 0)).int64(submitted.deadline());
+    out.int8(
+            (submitted.urgent() ? URGENT : 0)
+                | (isDue ? DUE : 0)
+                | (submitted.attended() ? ATTENDED : 0))
+        .int64(submitted.deadline());
     if (isDue) {
       out.int64(submitted.dueMicros());
     }
@@ -86,6 +91,7 @@ final class TransitionFormat {
         (flags & URGENT) != 0,
         in.int64(),
         (flags & DUE) != 0 ? in.int64() : 0,
+        (flags & ATTENDED) != 0,
         in.int64());
   }
 

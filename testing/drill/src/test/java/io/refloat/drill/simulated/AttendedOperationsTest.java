@@ -42,15 +42,44 @@ class AttendedOperationsTest {
 
   @Test
   void oneThatWaitsIsCancelledWhenItsProxyDies() {
-    assertCellsAfterAWait(true, 1);
+    assertCellsAfterAWait(true, false, 1);
+  }
+
+  @Test
+  void alsoAfterATakeover() {
+    assertCellsAfterAWait(true, true, 1);
+  }
+
+  @Test
+  void aSuccessorCommitsNoneUntilItHearsFromTheProxy() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          long hold = cluster.client.admin().submit(holdTable("t"));
+          var proxy = new Proxy(cluster);
+          proxy.truncateWithin(Duration.ofMinutes(10));
+          table.write(PUT);
+          cluster.sleep(ofSeconds(1));
+          proxy.node.kill();
+          cluster.kill(PlainCluster.COORDINATOR.host());
+          cluster.sleep(ofSeconds(20));
+          table.write(PUT);
+
+          cluster.startCoordinator(cluster.storage);
+          cluster.client.admin().cancel(hold);
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(table.get("row")).isPresent();
+        });
   }
 
   @Test
   void butNotWhileThatLives() {
-    assertCellsAfterAWait(false, 0);
+    assertCellsAfterAWait(false, false, 0);
+    assertCellsAfterAWait(false, true, 0);
   }
 
-  private static void assertCellsAfterAWait(boolean proxyDies, int cells) {
+  private static void assertCellsAfterAWait(boolean proxyDies, boolean takeover, int cells) {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -60,6 +89,12 @@ class AttendedOperationsTest {
           cluster.sleep(ofSeconds(20));
           if (proxyDies) {
             proxy.node.kill();
+          }
+          if (takeover) {
+            cluster.kill(PlainCluster.COORDINATOR.host());
+            cluster.sleep(ofSeconds(20));
+            cluster.startCoordinator(cluster.storage);
+            cluster.await("it has taken over", () -> !cluster.liveServers().isEmpty());
           }
           cluster.sleep(ofSeconds(6));
           table.write(PUT);

@@ -1,0 +1,25 @@
+# A scanner's position passed an unread page, and a timeout could jam it
+
+Id: BC3, BC4. Status: fixed.
+
+Found by: an independent test of the fix of [CN4](scanner-misjudged-who-had-a-page.md) at `279dffef`, on real processes.
+
+## What a user saw
+
+A scan that was begun again from `position()` after a timeout lacked a page (BC3). With `orTimeout` near the time of a page, 84 of 11,440 scanners failed with `ABORTED` for good (BC4).
+
+## Cause
+
+`position()` counted a page as handed over once its future was done, though the scanner still owed its rows. And a timeout marked a stage as given up before it knew whether it had won the race with the page.
+
+## Fix
+
+The position is the start of the oldest unread page that has rows. The page and the timeout compete for one flag, and a timeout that loses takes its marks back.
+
+## Tests
+
+`ScannerTest.thePositionPassesNoPageThatNobodyHasRead` and `OfferedPageTest`, both seen to fail.
+
+## Cost
+
+A callback that asks for the position before it looks at its rows gets the start of its own page, and so would repeat that page on a new scan.
