@@ -383,7 +383,6 @@ Still open:
 - The tests of T1 and K25 in `NewOwnerTest` and `ElectionTimeoutTest` check a part of those bugs' causes, and would not notice a longer outage.
 - `HdfsDefaultsTest`'s hung disk, `HdfsFaultTest.aFencedWriterCannotGoOnInANewSegment` and `FalseAlarmsTest` hold real processes to limits in real time, and have failed on starved cores. None was made to fail again.
 - The watchdog runs on virtual time, so the planted `lock-not-restored` can still crawl before it is caught.
-- CI runs no older build.
 
 A second independent reader checked the restorations above.
 

@@ -10,7 +10,7 @@ readonly JARS=(jar:jar jar:test-jar)
 readonly LOGS=$root/target/test-logs
 
 # Longest first, so that the lanes end together.
-readonly SUITES=(drills commands other-drills files simulated static rest)
+readonly SUITES=(commands drills simulated other-drills files upgrade rest static)
 
 readonly STORE_DRILLS=io/refloat/cli/drill/StoreDrillsTest
 readonly NOT_FAST='!*Crash*Test,!*ModelTest,!AdmissionTest'
@@ -63,6 +63,7 @@ run_suite() {
       start_tests 1 "$(packages gateway)"
       start_tests 1 "**/*Test,$(packages '!'{cli,fileservice,hdfs,drill,coordinator,procedure,shard,server,client,gateway})"
       ;;
+    upgrade) start scripts/test-upgrade.sh "$archive" ;;
     static)
       start lint
       start "$JAVA_HOME/bin/java" scripts/CheckLinks.java "$root"
@@ -127,6 +128,6 @@ test_everything() {
   installing=$!
   maven --quiet --threads 8 test-compile "${JARS[@]}" # so that the suites find them made, and write none
   wait $installing
-  if [[ ${suite:-static} == static ]]; then archive=$(./dev release); fi
+  if [[ ${suite:-static} =~ static|upgrade ]]; then archive=$(./dev release); fi
   if [[ $suite ]]; then run_suite "$suite"; else run_lanes; fi
 }
