@@ -396,3 +396,7 @@ Nobody has checked that simulated witnesses no longer reach a node 2 s away, or 
 
 `ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get. Nobody else has checked that.
 Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).
+
+## A race at the start of a simulated run
+
+`SimulatedRun` chose two servers from one map of the shards, and looked their shards up in a second. Since trials begin before the load, a shard can move in between, and 5 of 100 fresh seeds failed before their first fault (741004, 741014, 742008, 743002 and 743005 at `1a7850c4`). It now chooses again. No other seed's schedule changes.

@@ -265,15 +265,24 @@ public final class SimulatedRun {
   }
 
   private void startLoad(Load load) {
-    load.shards().stream()
-        .map(ShardInfo::server)
-        .filter(Objects::nonNull)
-        .map(server -> server.getName())
-        .distinct()
-        .limit(2)
-        .forEach(server -> load.sendStraightTo(server, driver.network()));
+    aimAtTwoServers(load);
     load.startTraffic();
     load.startOperations(knobs.betweenOperations());
+  }
+
+  private void aimAtTwoServers(Load load) {
+    try {
+      load.shards().stream()
+          .map(ShardInfo::server)
+          .filter(Objects::nonNull)
+          .map(server -> server.getName())
+          .distinct()
+          .limit(2)
+          .forEach(server -> load.sendStraightTo(server, driver.network()));
+    } catch (IllegalArgumentException _) {
+      // The balancer has just taken that server's last shard.
+      aimAtTwoServers(load);
+    }
   }
 
   /** A coordinator that has only just resumed looks at rest: it has not yet heard of the deaths. */
