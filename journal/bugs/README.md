@@ -14,6 +14,13 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
+| N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
+| N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | open |
+| CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
+| N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
+| N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
+| N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |
+| N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open, and in the fault model |
 | C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open, and in the fault model |
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
@@ -64,6 +71,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C10, K15, K12 | [Operations that never ended, and held up the drop](operations-that-never-ended.md) | fixed |
 | C11, C13 | [A monotonic clock that stood still, or leapt, expired cells early](stopped-clocks-expire-cells-early.md) | fixed |
 | C12 | [Cells that expired while the time could not be recorded came back at a cold start](unrecorded-time-brings-cells-back.md) | fixed |
+| N56 | [Creating a large table held up recoveries](creating-a-large-table-held-up-recoveries.md) | fixed |
+| N17 | [A merger of the time's lines could show an expired cell again](merger-of-lines-showed-an-expired-cell.md) | fixed |
 | C14 | [Five ways in which the running time still hid a put, or brought cells back](running-time-went-wrong.md) | fixed |
 | C15 | [A family's former limits grew without bound](former-limits-grew-without-bound.md) | fixed |
 | C20 | [A suspended coordinator took the time back when it woke](woken-coordinator-takes-the-time-back.md) | fixed |
@@ -406,7 +415,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N19 | [A new catalog answered the clients of the one that it replaced](new-catalog-answered-strangers.md) | fixed |
 | N8 | [A second `lost abandon` gave up more of an earlier one's files](order-to-abandon-outlives-what-was-shown.md#a-second-order-n8) | fixed |
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
-| CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |

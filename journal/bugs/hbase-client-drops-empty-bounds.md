@@ -15,6 +15,6 @@ A `KeyOnlyFilter` arrives as a chain of its own that also limits versions to one
 
 A gateway's answer depends only on those bytes, so one of each pair gets a wrong one unless both are refused. That would refuse every `MultiRowRangeFilter`, and every check for an absent cell, which are plain use. The cure lies in the library.
 
-**Tests.** The first three of `LibraryQuirksTest` and `ForeignClientsTest.keysOnlyKeepsAllVersions`, seen to fail. A replaced user agent has no test.
+**Tests.** The first three of `LibraryQuirksTest` and `ForeignClientsTest.keysOnlyKeepsAllVersions`, seen to fail. So was `ClientLibraryTest`, which shows how a replaced user agent is judged, though with no proxy.
 
 **Cost.** `GREATER_OR_EQUAL` with an empty value is sent alike, and so is refused too.

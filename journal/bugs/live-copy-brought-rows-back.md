@@ -13,6 +13,6 @@ Writers must change HBase first. In the other order both looks can fall between 
 
 **Limit.** A deleted row shows between the put and the second look, and stays if the copy is killed just then. The comparison reports its range.
 
-**Test.** None in CI, which has no HBase server. In the same run with the fix, none of 1,629 came back, and the tables then compared equal.
+**Test.** `LiveCopyTest` runs the example against a stand-in for HBase, and was seen to fail without the fix. In the run with HBase, and with the fix, none of 1,629 came back, and the tables then compared equal.
 
 **Cost.** One more batched get from HBase for each version.

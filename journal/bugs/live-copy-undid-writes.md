@@ -10,6 +10,6 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 
 **Fix.** Into a table that exists, the example puts each version on the condition that the table has none at that timestamp. A load that goes beneath the table's cells would be faster, but needs a new stored format.
 
-**Test.** None in CI, which has no HBase server. With HBase 2.6.4, the case that showed it now lost none of 288 writes.
+**Test.** `LiveCopyTest` runs the example against a stand-in for HBase, and was seen to fail without the fix. With HBase 2.6.4, the case that showed it now lost none of 288 writes.
 
 **Cost.** A live copy takes one conditional write for each version.

@@ -20,7 +20,9 @@ Six attacks of `drill hostile --seed 26` that fill a port passed on heaps of 256
 
 - N42: a caller that has its bulky requests refused on purpose keeps others' out [for a third of the time](announcements-starved-large-writes.md). `LargeRequestFairnessTest` has the expected failure.
   To pass over whoever has missed several turns would also pass over an honest caller on a full server, which is the one that the turns are for.
-- A machine's own programs can crowd each other out. A certificate would tell some apart, but a connection must be counted before its handshake.
-- A storm of bare TCP connections costs a node the accepting of them. Only a firewall can spare it that.
+- N43: a machine's own programs can crowd each other out. A certificate would tell some apart, but a connection must be counted before its handshake. `ConnectionLimitTest` has the expected failure.
+- A storm of bare TCP connections costs a node the accepting of them. Only a firewall can spare it that, so there is no test that a fix could pass.
+
+N43 also named waiting reads at the catalog, and queued creations of tables. Both have bounds, which `RoutesTest` and the coordinator's `ExcessTest.creationsOfLargeTablesDoNotPileUpEither` show.
 
 A gateway whose heap is full ends, as every node does, and that is a crash like any other. Its calls [have a bound](../decisions/gateway-bounds.md), and no request is known that fills it.

@@ -1,6 +1,6 @@
 # On full disks, a scan of a recovered shard keeps rebuilding its pieces
 
-Id: CO5. Status: open, with no test yet.
+Id: CO5. Status: open.
 
 Found by: an independent test of the core at `3267f43f`, on real processes.
 
@@ -11,3 +11,7 @@ The owner had 45 MB unflushed all over one shard, and its heir had `--flush-memo
 ## Cause
 
 By reading, `WalBackedFiles` keeps only a sixteenth of its memory limit of rebuilt pieces. A scan merges all pieces, so each block that it reads builds a whole piece again. No fix has been tried.
+
+## Test
+
+`RecoveryTest.alsoOnFullDisks` is the expected failure: a scan's first page does not come in 30 s of virtual time. The test before it is the same with room, and passes.

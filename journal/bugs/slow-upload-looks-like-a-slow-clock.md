@@ -16,4 +16,4 @@ These cures were considered. None was built.
 | Try more often | Every try takes as long |
 | Measure the lag as the call's headers arrive | The likely cure. That time must reach the shard from the transport |
 
-**Test.** None yet. A simulated delay of 11 s only times out, since the simulated network shows no progress within a call.
+**Test.** `SlowStampedPutTest` has the expected failure, and the same put into a family with no limit, which is taken. A plain simulated delay only times out, so its link shows progress.

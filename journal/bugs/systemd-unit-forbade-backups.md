@@ -18,7 +18,7 @@ The unit has `ProtectSystem=full`, and that for a machine reads `/etc/refloat/ma
 
 ## Tests
 
-None: the machines that run the tests have no systemd, so the units have still never been run.
+`SystemdUnitsTest` reads the units, and was seen to fail without either change. The machines that run the tests have no systemd, so the units have still never been run.
 
 ## Cost
 

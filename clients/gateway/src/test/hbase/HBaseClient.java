@@ -153,6 +153,7 @@ void altered(Connection connection, String request) throws Exception {
       expect(2, table.get(get.addFamily(F).readAllVersions()).size());
     }
     case "family-range" -> familyRanges(table);
+    case "family-range-unnamed" -> expect(2, table.get(get.setColumnFamilyTimeRange(F, 1, 3)).size());
     case "older-versions" -> olderVersions(table);
     case "keys-and-values" -> keysAndValues(table);
     case "patterns" -> patterns(table);

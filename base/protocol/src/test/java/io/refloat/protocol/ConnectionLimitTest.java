@@ -16,6 +16,7 @@ import io.grpc.Status;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.relay.RelayGrpc;
 import io.refloat.protocol.relay.TunnelChunk;
 import java.io.IOException;
@@ -78,6 +79,21 @@ class ConnectionLimitTest {
     CompletableFuture.anyOf(calls.toArray(CompletableFuture<?>[]::new)).join();
 
     assertThat(held).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  @KnownBug(id = "N43", failsWith = "the neighbour's one call")
+  void aProgramWithManyConnectionsDoesNotPushOutAnotherOnItsMachine() throws Exception {
+    server.shutdownNow();
+    server = serve(new ConnectionLimit(4, 100));
+    var calls = new ArrayList<CompletableFuture<Status>>();
+    for (int i = 0; i < 5; i++) {
+      calls.add(call(connectFrom("127.0.0.1", i == 0 ? "neighbour" : "greedy")));
+      begun.acquire();
+    }
+    CompletableFuture.anyOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+
+    assertThat(calls.get(0)).as("the neighbour's one call").isNotDone();
   }
 
   @Test
@@ -156,6 +172,10 @@ class ConnectionLimitTest {
   }
 
   private ManagedChannel connectFrom(String machine) {
+    return connectFrom(machine, "any");
+  }
+
+  private ManagedChannel connectFrom(String machine, String program) {
     channels.add(
         NettyChannelBuilder.forAddress(
                 "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
@@ -166,6 +186,7 @@ class ConnectionLimitTest {
                     return new InetSocketAddress(machine, 0);
                   }
                 })
+            .userAgent(program)
             .disableRetry()
             .build());
     return channels.get(channels.size() - 1);

@@ -16,6 +16,8 @@ import java.util.Map;
 final class ForeignClient implements AutoCloseable {
   private static final String EMULATOR = "BIGTABLE_EMULATOR_HOST";
   private static final Path INSTALLED = Path.of("target", "clients").toAbsolutePath();
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
   private final Process process;
   private final BufferedReader output;
@@ -65,7 +67,7 @@ final class ForeignClient implements AutoCloseable {
       String jars, String userAgent, Address gateway, String... arguments) throws Exception {
     List<String> program =
         List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            JAVA,
             "-Xmx512m",
             "-Dgateway=" + gateway,
             "-Dagent=" + userAgent,
@@ -75,6 +77,20 @@ final class ForeignClient implements AutoCloseable {
             INSTALLED.resolve(jars) + "/*",
             "src/test/hbase/HBaseClient.java");
     return new ForeignClient(Map.of(), program, arguments);
+  }
+
+  /** Runs LiveCopy.java with the example that it tests, on the client as it is before shading. */
+  static ForeignClient liveCopy(Path sources, String... arguments) throws Exception {
+    String example = Files.readString(Path.of("../../examples/FromHBase.java"));
+    Files.writeString(sources.resolve("FromHBase.java"), example.replace("io.refloat.shaded.", ""));
+    Path main =
+        Files.copy(Path.of("src/test/hbase/LiveCopy.java"), sources.resolve("LiveCopy.java"));
+    String classes =
+        System.getProperty("java.class.path") + ":" + INSTALLED.resolve("hbase") + "/*";
+    return new ForeignClient(
+        Map.of(),
+        List.of(JAVA, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", classes, main.toString()),
+        arguments);
   }
 
   /** Waits for its next line, which must begin with {@code start}, and returns the rest of that. */

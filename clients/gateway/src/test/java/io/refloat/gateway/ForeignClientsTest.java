@@ -135,6 +135,12 @@ class ForeignClientsTest {
     request("family-range-of-all");
   }
 
+  @Test
+  @KnownBug(id = "GW6", failsWith = "addFamily")
+  void oneFamilysRangeOfTimeIsAnsweredThoughNoFamilyIsNamed() throws Exception {
+    request("family-range-unnamed");
+  }
+
   private static void request(String altered) throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
       client.awaitSuccess();

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.environment.Environment;
 import io.refloat.hdfs.TestHdfs.SilentPorts;
 import io.refloat.hdfs.local.LocalDaemons;
 import io.refloat.hdfs.log.TestSearch;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.LeaseLimit;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
@@ -16,9 +18,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.junit.jupiter.api.Test;
@@ -107,6 +111,29 @@ class HdfsDefaultsTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "N39", failsWith = "Incomplete")
+  void soDoesAFileThatIsBeingWritten(@TempDir Path disks) throws Exception {
+    var hadoopsDefault = Map.of("dfs.client.socket-timeout", "60000");
+    try (var hdfs =
+            new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES, hadoopsDefault);
+        SharedStorage storage = hdfs.connect();
+        FileWriter file = storage.createFile(new StoragePath("file"))) {
+      file.write(ByteBuffer.allocate(1));
+      CompletableFuture<?> ended = CompletableFuture.completedFuture(true);
+      try (var _ = hdfs.hangDiskOf("c1")) {
+        // A quick failure would do too, since a flush then writes its file again.
+        ended =
+            CompletableFuture.runAsync(
+                    file::commit, task -> Environment.system().start("commit", task))
+                .handle((_, _) -> true);
+        assertThat(ended).succeedsWithin(BEFORE_HADOOP_GIVES_UP);
+      } finally {
+        ended.join();
+      }
+    }
+  }
+
   /** A busy machine is slow over each offer, so their number decides how long an append waits. */
   @Test
   void aNameNodeIsAskedForOtherDataNodesOnlyIfItHasAny(@TempDir Path disks) throws IOException {
@@ -172,6 +199,32 @@ class HdfsDefaultsTest {
         log.crash();
       }
     }
+  }
+
+  /** The log has 4 s to leave it. A busy machine can only make the last appends slower. */
+  @Test
+  @KnownBug(id = "N57", failsWith = "the slowest of the last appends")
+  void andOneThatIsUnderASecondSlower(@TempDir Path disks) throws Exception {
+    Duration delay = Duration.ofMillis(400);
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES)) {
+      TestLog log = new TestLog(hdfs, "log").write(1);
+      try (var _ = hdfs.slowDiskOf("c1", delay)) {
+        List<Duration> appends =
+            Stream.generate(() -> timeOf(() -> log.write(1))).limit(20).toList();
+
+        assertThat(Collections.max(appends.subList(10, 20)))
+            .as("the slowest of the last appends")
+            .isLessThan(delay);
+      } finally {
+        log.crash();
+      }
+    }
+  }
+
+  private static Duration timeOf(Runnable work) {
+    long start = Environment.system().nanos();
+    work.run();
+    return Environment.system().since(start);
   }
 
   /** Hadoop's client blames the first DataNode of a pipeline if none of them reports an error. */

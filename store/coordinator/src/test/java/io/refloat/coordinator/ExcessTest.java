@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are too large or too many are refused, and cost the coordinator nothing more. */
@@ -120,6 +121,39 @@ class ExcessTest {
                 .mapToObj(_ -> membership.heartbeat(HeartbeatRequest.getDefaultInstance()))
                 .anyMatch(CompletableFuture::isCompletedExceptionally))
         .isTrue();
+  }
+
+  @Test
+  void creationsOfLargeTablesDoNotPileUpEither() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          var create = Ask.create("u", "");
+          IntStream.range(0, 250)
+              .forEach(
+                  i ->
+                      create
+                          .getCreateTableBuilder()
+                          .addSplitKeys(copyFromUtf8("%04000d".formatted(i))));
+          long twiceTheirShare = Runtime.getRuntime().maxMemory() / 64 / 1_000_000;
+          Network network = cluster.simulation.driver().network();
+          Address active = cluster.active().coordinator().address();
+
+          cluster.active().environment().turn = Duration.ofMillis(100);
+          var failures =
+              LongStream.range(0, twiceTheirShare)
+                  .mapToObj(i -> create.setToken("large " + i).build())
+                  .map(it -> network.call(active, AdminGrpc.getSubmitMethod(), it, PATIENCE))
+                  .map(it -> it.handle((_, failure) -> String.valueOf(failure)))
+                  .toList();
+
+          assertThat(failures)
+              .map(CompletableFuture::join)
+              .anyMatch(it -> it.contains("too many large operations"));
+          cluster.active().environment().turn = Duration.ZERO;
+        });
   }
 
   private static void holdMany(SimulatedCluster cluster, int count) {

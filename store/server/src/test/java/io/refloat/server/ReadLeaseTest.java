@@ -11,6 +11,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.data.DataGrpc;
@@ -183,6 +184,30 @@ class ReadLeaseTest {
 
           assertThat(read.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
           assertThat(scan.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "N21", failsWith = "the woken server's answer")
+  void norDoesOneThatHasALease() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", it -> it.withLease(Testbed.LEASE));
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "old");
+          server.node().suspend();
+          bed.simulation.links().cut("a", "coordinator");
+          bed.recover(server.incarnation(), heir);
+          heir.put(shard, "r", "new");
+
+          CompletableFuture<Got> read = server.readLater(shard, "r");
+          bed.sleep(ofSeconds(90));
+          server.node().resume();
+
+          assertThat(read.join().getRow().toString())
+              .as("the woken server's answer")
+              .doesNotContain("old");
         });
   }
 

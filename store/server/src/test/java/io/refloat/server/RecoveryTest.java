@@ -3,6 +3,7 @@ package io.refloat.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
@@ -14,8 +15,11 @@ import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -315,6 +319,45 @@ class RecoveryTest {
           shards.forEach(shard -> second.obey(shard.flush(1)));
           bed.storage.delete(server.log());
           hasAll.accept(second);
+        });
+  }
+
+  @Test
+  void aShardThatDidNotFitItsHeirsMemoryIsScannedPromptly() {
+    assertScannedPromptly(1 << 30);
+  }
+
+  @Test
+  @KnownBug(id = "CO5", failsWith = "the scan's first page")
+  void alsoOnFullDisks() {
+    assertScannedPromptly(0);
+  }
+
+  /** The log has 7 MB, and every part of it has rows from all over the shard. */
+  private static void assertScannedPromptly(long freeBytes) {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
+          ShardRecord shard = bed.newShardOn(server);
+          List<String> rows = rows(900);
+          var random = new Random(1);
+          var value = new byte[6_000];
+          for (int i = 0; i < rows.size(); i++) {
+            random.nextBytes(value);
+            server.put(
+                shard, rows.get(i * 131 % rows.size()), Base64.getEncoder().encodeToString(value));
+          }
+          server.node().kill();
+          bed.storage.setCapacity(1L << 31);
+          bed.storage.leaveFree(freeBytes);
+          bed.recover(server.incarnation(), heir);
+
+          var page = heir.scanLater(shard);
+
+          bed.simulation.await("the scan's first page comes", Duration.ofSeconds(30), page::isDone);
+          assertThat(page.join().getRowsCount()).isGreaterThan(100);
         });
   }
 

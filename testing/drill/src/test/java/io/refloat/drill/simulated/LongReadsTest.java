@@ -13,8 +13,11 @@ import io.refloat.client.Regex;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,35 @@ class LongReadsTest {
               .containsExactly("b/2", "b/3");
           assertThat(cellsOf(table, first.select(MATCHING.firstCells(2)).inReverse()))
               .containsExactly("b/2", "b/3");
+        });
+  }
+
+  /** Between two power cuts there is time for one round trip, but not for eight. */
+  @Test
+  @KnownBug(id = "N27", failsWith = "the get of the wide row")
+  void aWideRowIsReadAmidOutagesThatSmallGetsOutlast() {
+    ShippedStore.run(
+        SimulatedStore.HEAP_BYTES,
+        (store, client) -> {
+          client.admin().run(createTable("t", List.of(Family.named("f")), List.of()));
+          Table table = client.table("t");
+          table.write(RowChange.of("small").put("f", "q", "v"));
+          for (int i = 0; i < 8; i++) {
+            table.write(RowChange.of(ROW).put("f", "q" + i, "v".repeat(1 << 20)));
+          }
+          SimulatedNode driver = store.simulation.driver();
+          store.simulation.links().delay(driver.host(), Duration.ofMillis(200));
+
+          var wide = table.getAsync(ROW, Cells.NEWEST);
+          for (int outage = 0; outage < 2; outage++) {
+            store.all().forEach(Member::kill);
+            driver.after(Duration.ofSeconds(35), () -> store.all().forEach(Member::revive));
+            assertThat(table.get("small")).isPresent();
+          }
+
+          assertThat(wide.handle((_, failure) -> Optional.ofNullable(failure)).join())
+              .as("the get of the wide row")
+              .isEmpty();
         });
   }
 

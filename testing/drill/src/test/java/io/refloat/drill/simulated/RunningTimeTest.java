@@ -319,6 +319,22 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug(id = "N24", failsWith = "a cell of 24 times its limit on age")
+  void whatPassedItsLimitOnAgeWhileTheClusterWasOffIsNotReturned() {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          cluster.put("r");
+          cluster.restartAfter(ofHours(2));
+          cluster.sleep(ofMinutes(2));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+          assertThat(cluster.has("r")).as("a cell of 24 times its limit on age").isFalse();
+        });
+  }
+
+  @Test
   void aServerThatIsNotToldOfAStepStampsNoCellThatExpiresEarly() {
     run(
         3,

@@ -10,6 +10,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +55,35 @@ class SlowLinkTest {
           simulation.driver().sleep(ofSeconds(40));
 
           machines.client.table("t").write(RowChange.of("r").put("f", "q", "v"));
+        });
+  }
+
+  @Test
+  void theOnlySurvivorServesThoughStorageIsHalfASecondAway() {
+    servesOnceTheOtherHasDied(Duration.ZERO);
+  }
+
+  @Test
+  @KnownBug(id = "N26", failsWith = "needs the cluster's time")
+  void alsoATableWithALimitOnAge() {
+    servesOnceTheOtherHasDied(ofDays(1));
+  }
+
+  private static void servesOnceTheOtherHasDied(Duration maxAge) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var machines = new Machines(simulation, 2, Machines.Storage.ON_THE_SAME_MACHINES);
+          var cluster = new RunningTimeTest.Cluster(simulation, machines, maxAge);
+          int active = isActive(machines.all.getFirst()) ? 0 : 1;
+          cluster.moveTo(machines.all.get(active));
+          cluster.put("r");
+          cluster.sleep(ofSeconds(70));
+
+          simulation.links().delay(machines.all.get(1 - active).toString(), ofMillis(500));
+          machines.all.get(active).cutPower();
+
+          assertThat(cluster.has("r")).isTrue();
         });
   }
 
