@@ -44,15 +44,17 @@ Each row includes those above it. Rates are calls a second in the half minute af
 | Opens go before the backlog and operators' compactions; the catalog records lengths and beats less often; reads that wait for an append share their questions about clocks | The catalog fell from 0.34 to 0.28 cores, and `Confirm` from 108 to 43. The second cut's opens took 15 to 20 s and not 32. But appends became more frequent, and `Keep` rose from 40 to 150 | 73 and 57 s |
 | `Keep` and coordinators' `Witness` share streams, and the parts of a reply gather for 0.5 s | Not counted | over 73 s |
 | The young generation has at least 24 MB | In two runs side by side, a server's collections in one life fell from 40-113 to 10-24, and its pauses from 6-13 s to 2-4 | 84 s |
-| Waits for memory are stretched, awaited flushes go one at a time during the backlog, and no cache is warmed | Not measured alone | see [the runs](../bugs/chaos-on-two-cores-has-no-slack.md#nodes-know-when-they-are-starved) |
+| Waits for memory are stretched, awaited flushes go one at a time during the backlog, and no cache is warmed | Not measured alone | 95 and 91 s, while starts took up to 45 s |
+| In the minute after a recovery only 16 requests hold a cheap thread, and those give way every 50 ms. Callers get longer to ask for the next part | Before, one server often stood still for 15 s, and hundreds of its requests failed after `NOT_FOUND` or `DEADLINE_EXCEEDED`. By reading, cached reads kept both carriers, and it could not say "still at work" | 64 and 66 s, and see [the other runs](../bugs/chaos-on-two-cores-has-no-slack.md#nodes-know-when-they-are-starved) |
 
-The last was a surprise. A collection that needs 10 ms of a processor took 110 ms, so G1 missed its goal, and shrank the young generation to one or two regions, in a heap that was three quarters empty.
+The young generation was a surprise. A collection that needs 10 ms of a processor took 110 ms, so G1 missed its goal, and shrank the young generation to one or two regions, in a heap that was three quarters empty.
 
 ## Tried and dropped
 
 | | result |
 |---|---|
 | A starved standby reads the log only every 0.75 s | It spared some 25 calls a second. But a standby is a witness of the log's length, so that traded a risk of loss for time. The fourth row above still had it |
+| Fewer rounds of comparing clocks, in servers and the coordinator | Every row above had it. We then ran eight classes of tests of clocks and old disks with a slowdown of 10, and thirty suspensions of 0.7 s left a timestamp about a second behind. Without it they did not, on 20 seeds |
 | Telling keepers of lengths less often | Not run, for the same reason. `UnrecordedLengthsTest` shows that the quarter of a second still holds |
 | `-XX:-AOTReplayTraining` | Five nodes needed 11.9 s of processor time to come up and not 12.8, but 19.2 against 19.5 s a quarter of a minute later |
 | Less inlining in the quick compiler | 12.2 and 18.4 s in the same trial. Too little to change every node's compiler for |
@@ -62,5 +64,5 @@ Picocli is still nearly half of each main thread's time, or about 3 s of the out
 ## What it costs
 
 While a node is starved, it notices a lost rack in up to 0.8 s and not 0.2, waits up to 1.25 s and not 0.25 before it stands for the catalog's leader, and looks for a relay after up to 4.5 s and not 1.
-A starved leader of the catalog is replaced by followers that are not. Part of a large reply may wait 0.5 s for the rest. An heir does not warm its cache. Scrubbing is up to ten times slower.
+A starved leader of the catalog is replaced by followers that are not. A read whose log has a silent copy may wait 1 s and not 0.1 before an append confirms it. Part of a large reply may wait 0.5 s for the rest. An heir does not warm its cache. Scrubbing is up to ten times slower.
 A machine that runs many clusters at once, as in CI, may count as starved.

@@ -116,7 +116,8 @@ public final class Timekeeping {
 
   public void tick() {
     clock().look();
-    if (servers().hasHeardAny() && (isPollDue || hasPassed(betweenPolls(), polledNanos))) {
+    if (servers().hasHeardAny()
+        && (isPollDue || hasPassed(term.timeouts().heartbeat(), polledNanos))) {
       poll(isPollDue);
     }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
@@ -368,11 +369,6 @@ public final class Timekeeping {
       Address node, MethodDescriptor<WitnessRequest, ClockReport> method) {
     return TimeWire.ask(
         term.network(), node, method, term.environment(), term.timeouts().clockSkew());
-  }
-
-  /** The time counts as undecided after four heartbeats. */
-  private Duration betweenPolls() {
-    return term.environment().stretched(term.timeouts().heartbeat(), 2);
   }
 
   private Duration usualBetweenAsks() {

@@ -59,9 +59,6 @@ public final class Witnesses implements AutoCloseable {
   private volatile boolean areGivenUp;
   private volatile boolean closed;
 
-  /** Only {@link #watch} uses it. */
-  private long looksSinceRound;
-
   // Guarded by this.
   private CompletableFuture<Boolean> latest = completedFuture(false);
   private @Nullable CompletableFuture<Boolean> next;
@@ -96,8 +93,7 @@ public final class Witnesses implements AutoCloseable {
 
   /**
    * Makes a round every heartbeat from now on, unless a coordinator on another machine has just
-   * agreed. It does not wait for the last round, whose questions may have been lost. A starved
-   * process makes fewer, and its requests ask for their own.
+   * agreed. It does not wait for the last round, whose questions may have been lost.
    */
   public void watch() {
     if (closed) {
@@ -106,9 +102,7 @@ public final class Witnesses implements AutoCloseable {
     environment.after(timeouts.heartbeat(), this::watch);
     LocalClock.State now = anchored.now();
     boolean isAgreed = now.monotonic() - agreedAt <= limits.period() + limits.drift();
-    boolean isDue = ++looksSinceRound >= Math.round(environment.slowdown());
-    if (now.isAnchored() && ((!isAgreed && isDue) || hasHeardALaterClock())) {
-      looksSinceRound = 0;
+    if (now.isAnchored() && (!isAgreed || hasHeardALaterClock())) {
       environment.start("compare-clocks", this::begin);
     }
     hostStop.refresh();
