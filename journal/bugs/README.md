@@ -14,6 +14,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
+| BC5 | [Slow readers hold up a fast client's scan](slow-readers-hold-up-a-fast-scan.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | open |
 | CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |

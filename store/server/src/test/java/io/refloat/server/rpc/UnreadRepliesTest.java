@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
@@ -40,6 +41,32 @@ class UnreadRepliesTest {
 
           server.sleep(ofSeconds(3));
           assertThat(other).isCompletedWithValue(List.of(true));
+        });
+  }
+
+  /** Each slow reply takes 27 s, as 10 MB do at 3 Mbit/s. */
+  @Test
+  @KnownBug(id = "BC5", failsWith = "the fast caller's wait")
+  void slowReadersDoNotHoldUpAReadOfOnePage() {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment server = simulation.driver();
+          var scheduler =
+              new RequestScheduler(server, new MemoryBudget(server, 32 << 20), Runnable::run);
+          var callers = new WaitingCallers(scheduler::areReadsWaitingForMemory);
+          for (int slow = 0; slow < 2; slow++) {
+            var reply = read(server, scheduler, callers.callOf(slow, () -> false, () -> true));
+            var _ =
+                reply.thenRun(() -> server.after(ofSeconds(27), () -> reply.sent().complete(true)));
+            server.sleep(ofMillis(10));
+          }
+
+          long sent = server.nanos();
+          assertThat(read(server, scheduler, callers.callOf("fast"), 1 << 20).get())
+              .containsExactly(true);
+
+          assertThat(server.since(sent)).as("the fast caller's wait").isLessThan(ofSeconds(6));
         });
   }
 
@@ -117,20 +144,25 @@ class UnreadRepliesTest {
 
   private static TrackedReply<List<Boolean>> read(
       Environment server, RequestScheduler scheduler, WaitingCallers.Call standing) {
+    return read(server, scheduler, standing, ROW_BYTES);
+  }
+
+  private static TrackedReply<List<Boolean>> read(
+      Environment server, RequestScheduler scheduler, WaitingCallers.Call standing, int bytes) {
     var reply = new TrackedReply<List<Boolean>>();
     var terms =
         new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, standing, () -> {});
-    var get = new LargeGet();
+    var get = new LargeGet(bytes);
     var call = new PendingCall<>(get, terms, server, reply);
     var runner = new CallRunner<>(get, call, scheduler, server);
     runner.start(_ -> 1);
     return reply;
   }
 
-  private static final class LargeGet implements RowOperations<Boolean, List<Boolean>> {
+  private record LargeGet(int rowBytes) implements RowOperations<Boolean, List<Boolean>> {
     @Override
     public Supplier<Boolean> begin(int index, ReadScope scope) {
-      scope.chargeResult(ROW_BYTES);
+      scope.chargeResult(rowBytes);
       return () -> true;
     }
 
@@ -161,7 +193,7 @@ class UnreadRepliesTest {
 
     @Override
     public int replyBytes(Boolean answer) {
-      return ROW_BYTES;
+      return rowBytes;
     }
 
     @Override
