@@ -430,5 +430,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
-| OT10, UN1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed |
+| OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |

@@ -167,7 +167,6 @@ public final class BackupRepository implements Closeable {
     if (attempts.isEmpty()) {
       throw unknown(name);
     }
-    clearLeftovers();
     for (BackupId id : attempts) {
       discard(id);
     }
@@ -258,33 +257,24 @@ public final class BackupRepository implements Closeable {
 
   /**
    * A build of before version 9 deletes all of a backup but its entry in the index. Such an entry
-   * may also be of one whose records are mislaid, so it stays while any file could be that one's.
+   * may also be of one whose records are mislaid, and any file could be that one's, even if another
+   * manifest names it. So it goes only from a place that has no files.
    */
   private void clearLeftovers() throws IOException {
     Set<String> keys = records();
-    var others = new ArrayList<BackupId>();
     var bare = new ArrayList<BackupId>();
     for (BackupId id : attemptsAmong(keys)) {
-      boolean hasHeader = keys.contains(id.headerKey()) || store.size(id.headerKey()).isPresent();
-      (hasHeader || isFinished(id) ? others : bare).add(id);
+      if (!keys.contains(id.headerKey())
+          && store.size(id.headerKey()).isEmpty()
+          && !isFinished(id)) {
+        bare.add(id);
+      }
     }
-    if (!bare.isEmpty() && accountForEveryFile(others)) {
+    if (!bare.isEmpty() && stored(BackupId::isFile).isEmpty()) {
       for (BackupId id : bare) {
         store.delete(id.indexKey());
       }
     }
-  }
-
-  private boolean accountForEveryFile(List<BackupId> backups) throws IOException {
-    Set<String> files = stored(BackupId::isFile);
-    for (BackupId id : backups) {
-      try {
-        manifest(id).getFilesList().forEach(file -> files.remove(file.getKey()));
-      } catch (BackupException | IOException _) {
-        // One that is unfinished or unreadable accounts for none.
-      }
-    }
-    return files.isEmpty();
   }
 
   /** Says whether the place lists any backup that had not been counted. */

@@ -1,6 +1,7 @@
 package io.refloat.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupHeader;
 import io.refloat.protocol.backup.BackupManifest;
@@ -73,23 +75,47 @@ public abstract class RepositoryContract {
     repository.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"prune", "create", "delete"})
-  public final void whatAnOlderBuildsDeleteLeavesStopsNothing(String next) throws IOException {
-    BackupId other = backUp("other", stored("sorted/1/1", 100));
-    BackupId id = backUp("monday", stored("sorted/1/2", 100));
+  @Test
+  public final void whatAnOlderBuildLeavesOfTheLastBackupStopsNothing() throws IOException {
+    deleteAsAnOlderBuildDoes(backUp("monday", stored("sorted/1/1", 100)));
+    assertThat(repository.prune()).isZero();
+    assertThat(repository.list()).isEmpty();
+
+    deleteAsAnOlderBuildDoes(backUp("monday", stored("sorted/1/2", 100)));
+    BackupId again = backUp("monday", stored("sorted/1/3", 100));
+    assertThat(repository.list()).extracting(Entry::id).containsExactly(again);
+  }
+
+  @Test
+  @KnownBug(id = "OT10", failsWith = "is unfinished")
+  public final void norWhatItLeavesOfOneAmongOthers() throws IOException {
+    backUp("other", stored("sorted/1/1", 100));
+    deleteAsAnOlderBuildDoes(backUp("monday", stored("sorted/1/2", 100)));
+
+    assertThatCode(repository::prune).doesNotThrowAnyException();
+  }
+
+  private void deleteAsAnOlderBuildDoes(BackupId id) throws IOException {
     for (String key : List.of(fileOf(id, 0).getKey(), id.manifestKey(), id.headerKey())) {
       repository.objects().store().delete(key);
     }
+  }
 
-    switch (next) {
-      case "create" -> backUp("monday", fileOf(other, 0));
-      case "delete" -> repository.delete("other");
-      default -> {}
-    }
+  @ParameterizedTest
+  @ValueSource(strings = {"monday", "tuesday"})
+  public final void aBackupWhoseRecordsAreAwayKeepsTheFilesThatItShares(String deleted)
+      throws IOException {
+    BackupId monday = backUp("monday", stored("sorted/1/1", 100));
+    var shared = fileOf(monday, 0);
+    BackupId tuesday = backUp("tuesday", shared);
+    BackupId away = deleted.equals("monday") ? tuesday : monday;
+    repository.objects().store().delete(away.manifestKey());
+    repository.objects().store().delete(away.headerKey());
 
-    assertThat(repository.prune()).isEqualTo(next.equals("delete") ? 1 : 0);
-    assertThat(repository.list()).extracting(Entry::id).doesNotContain(id);
+    repository.delete(deleted);
+
+    assertThatThrownBy(repository::prune).hasMessageContaining(away.name());
+    assertThat(repository.objects().store().size(shared.getKey())).isPresent();
   }
 
   @Test
