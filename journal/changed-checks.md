@@ -8,7 +8,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 |---|---|---|---|
 | `UnsupportedTest`, an idempotency token of one byte | It demanded `UNIMPLEMENTED`, which pinned [N23](bugs/gateway-retry-is-a-new-write.md) | `RetriedWriteTest` demands that the same token is refused as too short, and changes nothing | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | `LibraryQuirksTest`, its scans | They had no range, so the gateway refused them whatever their filter | They have a range, so only the filter can be at fault | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
-| `ReplayMemoryTest.aLargeDedupTable…` and `ExcessTest.aCrowdOfClients…` | Each client had finished with nothing. [Such a one now takes 24 bytes](bugs/tokens-crowd-out-new-writes.md), so they no longer filled the memory | Each has finished below 1, and takes its full size. The counts and assertions are the same | Not yet checked |
+| `ReplayMemoryTest.aLargeDedupTable…` and `ExcessTest.aCrowdOfClients…` | Each client had finished with nothing. [Such a one now takes 24 bytes](bugs/tokens-crowd-out-new-writes.md), so they no longer filled the memory | Each has finished below 1, and takes its full size. The counts and assertions are the same | [The verdict](#an-independent-reading-of-the-changes-since-2e3b458a) |
 | `OperationsTest.aLateCopyOfARefusedRequestHasNoEffect` | The copy got the id of an operation that was rolled back, which pinned [CL16](bugs/outcomes-that-were-not-so.md) | It gets the first refusal again. The table must still be there 5 s later | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | `GranularityTestCase`, four puts at a shown millisecond | Google's plain client made the put, which pinned [GW11](bugs/put-moved-to-a-later-timestamp.md) | The same demands, of a put with `bigtable-hbase`'s user agent | [The verdict](#an-independent-reading-of-the-changes-since-67bf8071) |
 | **Before `0c425d1a`** | | | |
@@ -392,11 +392,29 @@ A second independent reader checked the restorations above.
 - The trials' excuse for a raised limit also covers a lowered or unchanged one.
 - The rest are as strict or stricter.
 
-Nobody has checked that simulated witnesses no longer reach a node 2 s away, or that `UnreadRepliesTest` now names its callers.
-
-`ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get. Nobody else has checked that.
-Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).
+`ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get.
+The scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).
 
 ## A race at the start of a simulated run
 
 `SimulatedRun` chose two servers from one map of the shards, and looked their shards up in a second. Since trials begin before the load, a shard can move in between, and 5 of 100 fresh seeds failed before their first fault (741004, 741014, 742008, 743002 and 743005 at `1a7850c4`). It now chooses again. No other seed's schedule changes.
+
+## An independent reading of the changes since 2e3b458a
+
+Somebody who wrote none of them read the changes to existing tests, drills, models and planted bugs up to `5116ab0f`, and the first two below, which are older. The verdicts are by reading.
+
+| change | verdict |
+|---|---|
+| Simulated witnesses do not reach a node 2 s away | As strict. It is nearer the truth, since a real question is given up after two heartbeats. Under 2 s, simulated witnesses still reach nodes that real ones would not |
+| `UnreadRepliesTest` names its callers | As strict for another caller, with the same workload and limit. Nothing bounds a caller's wait behind its own unread reply any more, which is meant. A reply that keeps pace is [BC5](bugs/slow-readers-hold-up-a-fast-scan.md) |
+| `ForeignClientsTest`, one family's range of time | **Weaker** for a get that names no family, which had to be answered and may now be refused. That demand is back, as an expected failure of GW6. The rest is stricter |
+| `ForeignClientsTest`, an empty value | Stricter. The old demand is the last of three |
+| BR2's two tests in `DedupTableTest` | Unchanged, but tokens are now so small that they fit the memory, so these show only that. `tokensFromAClockThatIsAheadWait…` overfills it, and tests the share |
+| `ReplayMemoryTest` and the server's `ExcessTest` | As strict. Their clients fill the memory as before |
+| The scripted leader of `CatalogGroupTest` | As strict. `LeaderSearchTest` has the leader that tells no format |
+| `SimulatedRun` chooses its two servers again | As strict. It comes before any load or fault |
+| `MonthsSimulationTest`, `LaggingWritersTest`, `AttendedOperationsTest`, `BackupsTest` | Stricter: a mark has gone, or a case or demand was added |
+| `spare.pml` | Stricter, with two to four keepers and a rack's disks going bad. Its mistake `TELL_HALF_OF_THE_KEEPERS` now needs two racks |
+| `StoredFormatsTest` | As strict. One checksum changed, with the version |
+| The planted `confirm-by-a-round-under-way` | The same bug. Only its context changed |
+| All others | New arguments and moved helpers, with the same assertions |

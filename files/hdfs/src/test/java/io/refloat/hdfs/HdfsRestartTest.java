@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
@@ -59,6 +60,7 @@ class HdfsRestartTest {
     NONE_YET_BUT_HDFS_CLOSES_IT,
     ONE_IS_OLD,
     ONE_IS_OLD_AND_HDFS_CLOSES_IT,
+    ONE_IS_OLD_AND_A_LOWERED_LIMIT_CLOSES_IT,
     ONE_IS_CUT,
     ONE_IS_EMPTY,
     ONE_IS_GONE,
@@ -188,6 +190,18 @@ class HdfsRestartTest {
     awaitClosed(crashed);
     acceptLossAsTold(refusalToFence(crashed));
     assertThat(storage.fenceLog(crashed.log().path).end()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "N5", failsWith = "the entries that are left")
+  void noAcknowledgedEntryIsLostThatWay() throws IOException {
+    Crashed crashed = logOf(Harm.ONE_IS_OLD_AND_A_LOWERED_LIMIT_CLOSES_IT);
+    expireLease(crashed);
+    awaitClosed(crashed);
+    acceptLossAsTold(refusalToFence(crashed));
+    assertThat(storage.fenceLog(crashed.log().path).end())
+        .as("the entries that are left")
+        .isEqualTo(ENTRIES);
   }
 
   @Test
@@ -476,7 +490,10 @@ class HdfsRestartTest {
 
     void suffer(Harm harm, int place) throws IOException {
       switch (harm) {
-        case ONE_IS_OLD, ONE_IS_OLD_AND_HDFS_CLOSES_IT, TWO_ARE_OLD -> {
+        case ONE_IS_OLD,
+            ONE_IS_OLD_AND_HDFS_CLOSES_IT,
+            ONE_IS_OLD_AND_A_LOWERED_LIMIT_CLOSES_IT,
+            TWO_ARE_OLD -> {
           if (place < (harm == Harm.TWO_ARE_OLD ? 2 : 1)) {
             cut(bytes, 5 * CHUNK_BYTES);
             cut(checksums, HEADER_OF_CHECKSUMS + 5 * Integer.BYTES);

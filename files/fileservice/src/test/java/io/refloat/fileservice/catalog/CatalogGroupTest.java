@@ -3,12 +3,15 @@ package io.refloat.fileservice.catalog;
 import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.MoreCollectors;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -114,6 +117,29 @@ class CatalogGroupTest {
       catalog.cables().refuse((_, to, _) -> to.equals(leader));
 
       catalog.create("under-the-next-leader");
+    }
+  }
+
+  /** A starved group may elect another leader by chance, and that proves nothing. */
+  @Test
+  @KnownBug(id = "N32", failsWith = "the client's outcome")
+  void aClientIsServedThoughOnlyAMemberOutOfItsReachCanCallTheLeader() {
+    var outside = new Address("client", 1);
+    try (var catalog = LocalCatalog.started(root, 3);
+        var network = catalog.cables().networkOf(outside)) {
+      Address leader = catalog.leader();
+      List<Address> followers = catalog.membersOtherThan(leader);
+      Address near = followers.getFirst();
+      var client = new CatalogClient(network, Environment.system(), followers);
+      client.status(Duration.ofMinutes(1));
+      catalog.cables().refuse((from, to, _) -> to.equals(leader) && !from.equals(near));
+      catalog.cables().refuse((from, to, _) -> from.equals(outside) && to.equals(near));
+
+      Throwable failure = catchThrowable(() -> client.status(Duration.ofSeconds(10)));
+
+      catalog.cables().heal();
+      assumeTrue(failure != null || catalog.leader().equals(leader));
+      assertThat(failure).as("the client's outcome").isNull();
     }
   }
 

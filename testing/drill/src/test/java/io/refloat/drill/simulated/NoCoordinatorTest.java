@@ -15,6 +15,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
@@ -60,6 +61,43 @@ class NoCoordinatorTest {
           new CheckpointPolicy(1, Duration.ofMillis(200)),
           0,
           Timeouts.DEFAULT);
+
+  @Test
+  void overwrittenValuesTakeNoRoomWhileACoordinatorRuns() {
+    assertOverwrittenValuesGo(true);
+  }
+
+  @Test
+  @KnownBug(id = "N34", failsWith = "sorted files of 10 KB of rows")
+  void norWhileNoneDoes() {
+    assertOverwrittenValuesGo(false);
+  }
+
+  private static void assertOverwrittenValuesGo(boolean coordinatorRuns) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var store = new SimulatedStore(simulation, KNOBS);
+          RefloatClient client = store.connect(PATIENCE);
+          client.admin().run(createTable("t", List.of(Family.named("f")), List.of()));
+          Table table = client.table("t");
+          var value = new byte[1_000];
+          for (int i = 0; i < 3_000; i++) {
+            simulation.random().nextBytes(value);
+            table.write(
+                RowChange.of("r" + i % 10).put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+            if (i == 0 && !coordinatorRuns) {
+              store.coordinators.forEach(Member::kill);
+            }
+            simulation.driver().sleep(Duration.ofMillis(20));
+          }
+          simulation.driver().sleep(Duration.ofMinutes(3));
+
+          assertThat(SimulatedStore.bytesIn(store.storage, StorageLayout.SORTED_FILES))
+              .as("sorted files of 10 KB of rows")
+              .isLessThan(200_000);
+        });
+  }
 
   @Test
   void theLogStaysShortAndTheNotesGoOnceACoordinatorIsBack() {

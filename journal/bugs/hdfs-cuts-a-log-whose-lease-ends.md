@@ -1,0 +1,11 @@
+# HDFS can still cut a log whose lease is made to end
+
+Id: N5. Status: open.
+
+Found by: the fix of [E13](hdfs-closes-an-abandoned-log-by-itself.md), which left it.
+
+**How it shows.** A writer dies, the DataNodes restart, and one has an old disk. If the NameNode then closes the log, it cuts every copy down to the shortest. Refloat refuses that log, but the writes are gone.
+
+**Cause.** The limit on leases is checked only at a start, and nothing can keep an operator from `recoverLease`. No further fix has been tried.
+
+**Test.** `HdfsRestartTest.noAcknowledgedEntryIsLostThatWay` is the expected failure. It ends the lease under the NameNode's name, and 4 of 20 entries are left.
