@@ -113,7 +113,21 @@ Not tried: a server that gives no credit while it has shards to open, and puttin
 [A third attempt](../decisions/cpu-pressure.md) found that most of the work after a cold start was what lateness itself set off. Each process now measures its waits for a processor, and does less of that meanwhile. That page has each change's gain and cost.
 
 `StarvedStoreTest` counts a simulated cluster's calls while every message is up to 400 ms late: about 145 a second, against 220 when nodes are not told of the slowdown, as before. Its first draft had 200 ms, where the gain is only a tenth, and too unsteady to assert.
-`RequestSchedulerTest` shows that opens go before the backlog.
+Both cases of `RequestSchedulerTest` fail with the old scheduler.
+
+These are all the whole runs of `starved` before and after. Each had three cores of its own, on a machine whose other cores were full. **Four of the six runs afterwards still broke the 60 s.** None of the six broke another promise, or failed its last scans.
+
+| seed | longest outage before | afterwards | longest wait in each power cut |
+|---|---|---|---|
+| 415526007 | 99 and 75 s | **84 s** | 32, 84 s |
+| 807313371 | 72 s | **66 s** | 37, 58, 69 s |
+| 871064391 | stopped at over 72 s | **64 s** | 35, 53, 67 s |
+| 453514929 | | **70 s** | 36, 74 s |
+| 766677068 | | 49 s | 52, 52 s |
+| 273419634 | | 53 s | 55, 56 s |
+
+Only the last two had the final code, which compares clocks as often as ever. The last column counts from the first start of a process, some seconds sooner than the check does.
+A later cut is the worse one: its opens take 10 to 28 s, where a first cut's took about 4 in the two runs that we read. We did not find out why. It inherits longer tails, more runs and operations under way.
 
 ## What is left
 
