@@ -1,6 +1,6 @@
 # A node's short absence cost a dropped table its undo
 
-Id: OT8, OT12. Status: fixed.
+Id: OT8, OT12, BS2. Status: fixed.
 
 Found by: an independent test of the operator's tools at `2e3b458a`, on real processes.
 
@@ -28,10 +28,11 @@ Three file nodes keep the exact answer, since repair has nowhere to copy to. On 
 The grace is not stored, and at first a takeover after the node's return still lost the undo. The rerun of OT12 showed that this window is wide: 15 s after the return, the other disks had got nothing back.
 So a coordinator that begins amid a shortage, and finds undo that could give way, grants the half hour too. That also covers a NameNode that has restarted with the coordinators, and does not know whom it misses.
 At first only undo that was over 20 s old counted, which left out a drop just before a power cut.
+An independent test at `dc59bb7f` then lost the undo of a drop that came just after the takeover (BS2). Later undo is now spared too, for as long as disks take writes. We did not extend that to full disks, where a restart would then keep a drop from making room.
 
 ## Tests
 
-Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared` with the case after it, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
+Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared` with the two cases after it, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
 
 ## Cost
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AbsenceGrace {
   /** Enough for a machine to restart. */
-  private static final Duration GRACE = Duration.ofMinutes(30);
+  static final Duration GRACE = Duration.ofMinutes(30);
 
   /** Copies that were under way at a node's return take room afterwards. */
   private static final Duration SETTLING = Duration.ofSeconds(15);

@@ -46,6 +46,7 @@ final class DiskShortage {
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
   private boolean hasLooked;
+  private Duration sparedUntil = Duration.ZERO;
 
   /** Call it every round, with the engine's clock. */
   List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
@@ -74,12 +75,17 @@ final class DiskShortage {
     return !isExcused(space, state, now) && space.level() == StorageSpace.Level.EXHAUSTED;
   }
 
-  /** A shortage that was there before this coordinator may come of an absence that it never saw. */
+  /**
+   * A shortage that was there before this coordinator may come of an absence that it never saw.
+   * Writes are refused on that guess only for the sake of undo that was there too.
+   */
   private boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
-    boolean isInherited =
-        !hasLooked && (space.isShort() || space.isFull()) && !worthDeleting(space, state).isEmpty();
+    boolean isInherited = !hasLooked && (space.isShort() || space.isFull());
     hasLooked = true;
-    return grace.excuses(space.lackingNodes(space.lacksNodes() || isInherited), now);
+    sparedUntil = isInherited ? now.plus(AbsenceGrace.GRACE) : sparedUntil;
+    boolean hadUndo = isInherited && !worthDeleting(space, state).isEmpty();
+    return grace.excuses(space.lackingNodes(space.lacksNodes() || hadUndo), now)
+        || (!space.isFull() && now.compareTo(sparedUntil) < 0);
   }
 
   private static Duration patienceWith(StorageSpace space) {

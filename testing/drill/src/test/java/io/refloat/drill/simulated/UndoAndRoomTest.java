@@ -73,6 +73,48 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
+  void andJustBeforeItWhileDisksStillTakeWrites() {
+    run(
+        it -> {
+          it.cluster().create("large", 1);
+          for (int row = 0; row < 16; row++) {
+            writeLarge(it, "large", "r" + row);
+          }
+          it.admin().run(OperationRequest.flushTable("large"));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setCapacity(256 << 20);
+          it.cluster().storage.leaveFree(40 << 20);
+          it.cluster().startCoordinator(it.cluster().storage);
+          it.cluster().sleep(Duration.ofSeconds(30));
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().sleep(Duration.ofMinutes(2));
+          assertThat(it.admin().snapshot(kept)).isPresent();
+
+          fillDisksFor(it, Duration.ofSeconds(30));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "BS3", failsWith = "recoveries of healthy servers")
+  void aDropOnExhaustedDisksAmidAnAbsenceGetsNobodyEvicted() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          it.cluster().storage.setLacksNodes(true);
+          it.cluster().storage.setCapacity(it.cluster().storage.usedBytes());
+          it.cluster().sleep(Duration.ofSeconds(3));
+
+          it.admin().submit(dropTable("large"));
+          it.cluster().sleep(Duration.ofSeconds(50));
+
+          assertThat(it.cluster().status().getRecoveriesList())
+              .as("recoveries of healthy servers")
+              .isEmpty();
+        });
+  }
+
+  @Test
   void anAbsenceExcusesAShortageForHalfAnHour() {
     run(
         it -> {
@@ -159,11 +201,14 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   private static void createLarge(Session it, String table) {
+    it.cluster().create(table, 1);
+    writeLarge(it, table, "r");
+  }
+
+  private static void writeLarge(Session it, String table, String row) {
     var value = new byte[2 << 20];
     it.cluster().simulation.random().nextBytes(value);
-    it.cluster()
-        .create(table, 1)
-        .write(RowChange.of("r").put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+    it.table(table).write(RowChange.of(row).put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
   }
 
   private static void fillDisksFor(Session it, Duration time) throws InterruptedException {
