@@ -401,7 +401,7 @@ The scripted leader of `CatalogGroupTest` now tells a format, since [one that te
 
 ## An independent reading of the changes since 2e3b458a
 
-Somebody who wrote none of them read the changes to existing tests, drills, models and planted bugs up to `5116ab0f`, and the first two below, which are older. The verdicts are by reading.
+Somebody who wrote none of them read the changes to existing tests, drills, models and planted bugs up to `f5a6baf3`, and the first two below, which are older. The verdicts are by reading.
 
 | change | verdict |
 |---|---|
@@ -412,6 +412,7 @@ Somebody who wrote none of them read the changes to existing tests, drills, mode
 | BR2's two tests in `DedupTableTest` | Unchanged, but tokens are now so small that they fit the memory, so these show only that. `tokensFromAClockThatIsAheadWait…` overfills it, and tests the share |
 | `ReplayMemoryTest` and the server's `ExcessTest` | As strict. Their clients fill the memory as before |
 | The scripted leader of `CatalogGroupTest` | As strict. `LeaderSearchTest` has the leader that tells no format |
+| `RepositoryContract`, what an older build's delete leaves | Weaker than it briefly was, though not than at `2e3b458a`. Beside other backups, a prune is now the expected failure of OT10, and a create or delete is no longer tried. A new test guards their shared files |
 | `SimulatedRun` chooses its two servers again | As strict. It comes before any load or fault |
 | `MonthsSimulationTest`, `LaggingWritersTest`, `AttendedOperationsTest`, `BackupsTest` | Stricter: a mark has gone, or a case or demand was added |
 | `spare.pml` | Stricter, with two to four keepers and a rack's disks going bad. Its mistake `TELL_HALF_OF_THE_KEEPERS` now needs two racks |
