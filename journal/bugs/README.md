@@ -296,7 +296,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL3 (N13), CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |
 | CO1 | [A table of milliseconds lost versions after the time went back](milliseconds-lost-versions-behind-the-floor.md) | fixed |
 | PC18 | [A plain and a bulk import made different tables](two-imports-differed.md) | fixed |
-| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | fixed |
+| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
 | GU4, GU5 | [Held questions and watches filled the coordinator's heap](held-questions-filled-the-coordinator.md) | fixed |
 | GU6, GU7 | [Revocation and renewal blocked each other](revocation-and-renewal-blocked-each-other.md) | fixed |
 | GU9, N45 (its row keys) | [A monitor saw row keys](a-monitor-saw-row-keys.md) | fixed |

@@ -27,7 +27,7 @@ While a lag holds a limit back, a shard that gets requests logs up to one edit a
 
 - Other writers' cells are still late in the slow writer's rows, within a joined range, and under lags that were stored earlier.
 - The other rows expire up to 1 s late, and their space is freed only once the lag has passed.
-- By reading: a shard that is closing logs no horizon, and the later pieces of a wide row ignore one that their first piece logged. Both can show expired cells.
+- By reading: a shard that is closing logs no horizon, so it can show cells that expired since its last.
 
 ## Tests
 

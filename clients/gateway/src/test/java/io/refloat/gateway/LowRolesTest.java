@@ -22,6 +22,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Metrics;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
@@ -40,10 +41,14 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the lowest roles cannot do with the calls that they may make. The cluster has one rack. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LowRolesTest {
   private static final Duration LONG = Duration.ofSeconds(40);
   private static final long NEVER_ISSUED = 1_000_000;
@@ -104,9 +109,21 @@ class LowRolesTest {
    */
   @Test
   void aConnectedReaderKeepsAFastClockFromExpiringACellEarly() {
+    assertThat(outlastsItsLimitBesideASlowReader("watched")).isTrue();
+  }
+
+  /** The same messages, from a reader whose own clock is slow. Last, since it slows all expiry. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @KnownBug(id = "GU3", failsWith = "a cell past its limit")
+  void aConnectedReaderWithASlowClockKeepsNoCellAlive() {
+    assertThat(outlastsItsLimitBesideASlowReader("slowed")).as("a cell past its limit").isFalse();
+  }
+
+  private static boolean outlastsItsLimitBesideASlowReader(String name) {
     var family = Family.named("f").withMaxAge(Duration.ofSeconds(15));
-    admin.admin().run(OperationRequest.createTable("watched", List.of(family), List.of()));
-    Table table = admin.table("watched");
+    admin.admin().run(OperationRequest.createTable(name, List.of(family), List.of()));
+    Table table = admin.table(name);
     try (var reader = networkOf(READ_ONLY)) {
       table.write(RowChange.of("r").put("f", "q", "v"));
       var clock = CompareRequest.newBuilder().setMachine(8).setClient(8);
@@ -122,7 +139,7 @@ class LowRolesTest {
                     LONG)
                 .join());
       }
-      assertThat(table.get("r")).isPresent();
+      return table.get("r").isPresent();
     }
   }
 
