@@ -413,6 +413,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | AS13 | [A newcomer that could not catch up blocked every change of members](stuck-newcomer-blocked-changes.md) | fixed |
 | OP10 | [The copies of a file node that nobody could call counted as sound](uncallable-node-counted-as-sound.md) | fixed |
 | ST12 | [One slow disk held up repair](slow-disk-held-up-repair.md) | fixed |
+| SD1 | [Files were still called lost after their copies had returned](returned-copies-were-still-called-lost.md) | fixed |
 | ST13 | [What a crash left behind a log was counted as damage](padding-was-reported-as-damage.md) | fixed |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
 | F14 | [A good leader of the catalog was unseated while most members could not call out](good-catalog-leader-is-unseated.md) | fixed |

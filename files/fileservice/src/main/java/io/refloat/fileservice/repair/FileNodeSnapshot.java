@@ -54,6 +54,19 @@ record FileNodeSnapshot(
         && silent.equals(otherSilent);
   }
 
+  /** The names of the live nodes that were dead in {@code earlier}, or have restarted since. */
+  List<String> returnedSince(FileNodeSnapshot earlier) {
+    return table.all().stream()
+        .filter(node -> node.alive() && !earlier.isRunning(node))
+        .map(NodeRecord::name)
+        .toList();
+  }
+
+  private boolean isRunning(NodeRecord node) {
+    NodeRecord known = table.named(node.name());
+    return known != null && known.alive() && known.boot() == node.boot();
+  }
+
   List<NodeRecord> named(List<String> names) {
     return names.stream().map(table::named).filter(Objects::nonNull).toList();
   }

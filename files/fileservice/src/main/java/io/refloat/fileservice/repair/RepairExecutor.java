@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,15 +37,16 @@ record RepairExecutor(
     FAILED
   }
 
-  /** Starts the remedy, and tells {@code then} how it ended. */
-  void apply(RepairTask remedy, int earlierFailures, Consumer<Result> then) {
+  /** Starts the remedy, and tells {@code then} how it ended. It fails soon once it is outdated. */
+  void apply(
+      RepairTask remedy, int earlierFailures, BooleanSupplier isOutdated, Consumer<Result> then) {
     environment.start(
         "catalog-copier",
         () -> {
           Result result = Result.FAILED;
           try {
             if (!remedy.sources().isEmpty()) {
-              fetch(remedy, earlierFailures);
+              fetch(remedy, earlierFailures, isOutdated);
             }
             result = remedy.isInPlace() || list(remedy) ? Result.MADE : Result.FAILED;
             rate.add(remedy.segment().frames().length());
@@ -72,7 +74,7 @@ record RepairExecutor(
   }
 
   /** A fetch is throttled and may take minutes, so what ends the wait is its node's death. */
-  private void fetch(RepairTask remedy, int earlierFailures)
+  private void fetch(RepairTask remedy, int earlierFailures, BooleanSupplier isOutdated)
       throws InterruptedException, ExecutionException, TimeoutException {
     CompletableFuture<?> fetched = nodes.fetch(remedy, earlierFailures);
     while (true) {
@@ -81,7 +83,7 @@ record RepairExecutor(
         return;
       } catch (TimeoutException e) {
         NodeRecord target = leadership.state().nodes().named(remedy.target().name());
-        if (target == null || !target.alive() || !leadership.holds()) {
+        if (target == null || !target.alive() || !leadership.holds() || isOutdated.getAsBoolean()) {
           fetched.cancel(false);
           throw e;
         }

@@ -18,8 +18,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Decides what is repaired when. One thread does all of it, in {@link #work}, which never waits;
@@ -50,6 +52,10 @@ final class RepairScheduler {
   private final Map<SegmentId, CopyObservations> evidence = new HashMap<>();
   private final RunningFetches running = new RunningFetches();
   private final Map<String, Long> slowAtNanos = new HashMap<>();
+
+  /** Those in hand whose try is to be given up. The copier's threads read it. */
+  private final Set<SegmentId> outdated = ConcurrentHashMap.newKeySet();
+
   private FileNodeSnapshot fleet;
   private SegmentScan sweep;
   private boolean sweepAgain;
@@ -128,7 +134,8 @@ final class RepairScheduler {
         && !segment.frames().isEmpty()
         && !segment.nodes().contains(node)
         && !evidenceOf(id).strays().contains(node)) {
-      revise(id, known -> known.withStray(node).withoutFailures());
+      revise(id, known -> known.withStray(node));
+      startAfresh(id);
       examine(id);
     }
   }
@@ -196,8 +203,35 @@ final class RepairScheduler {
 
   private void noticeFleet() {
     FileNodeSnapshot now = watch.current();
-    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.givenUp(), now.silent());
+    if (!fleet.isSameAs(now.table(), now.copysets(), now.givenUp(), now.silent())) {
+      sweepAgain = true;
+      noteReturns(Set.copyOf(now.returnedSince(fleet)));
+    }
     fleet = now;
+  }
+
+  private void noteReturns(Set<String> returned) {
+    if (returned.isEmpty()) {
+      return;
+    }
+    for (SegmentId id : List.copyOf(evidence.keySet())) {
+      if (namespace.segment(id) instanceof Sealed segment
+          && Stream.concat(segment.nodes().stream(), evidenceOf(id).strays().stream())
+              .anyMatch(returned::contains)) {
+        startAfresh(id);
+      }
+    }
+  }
+
+  /**
+   * The segment has a new source, of which its failures say nothing. They must lengthen no further
+   * try or pause, and a try that they have lengthened may be waiting for a message that was lost.
+   */
+  private void startAfresh(SegmentId id) {
+    if (inHand.contains(id) && evidenceOf(id).failures() > 0) {
+      outdated.add(id);
+    }
+    revise(id, CopyObservations::withoutFailures);
   }
 
   /** Brings the count up to date, and queues the segment if something can be done for it. */
@@ -277,6 +311,7 @@ final class RepairScheduler {
     copier.apply(
         remedy,
         evidenceOf(id).failures(),
+        () -> outdated.contains(id),
         result -> {
           if (copier.nodes().isSlow(remedy, environment.since(start))) {
             notes.add(() -> slowAtNanos.put(target, environment.nanos()));
@@ -290,6 +325,7 @@ final class RepairScheduler {
     SegmentId id = remedy.segment().id();
     boolean succeeded = result == RepairExecutor.Result.MADE;
     inHand.remove(id);
+    outdated.remove(id);
     running.remove(remedy);
     if (remedy.urgency().isGentle()) {
       balancer.stepEnded(id, succeeded);

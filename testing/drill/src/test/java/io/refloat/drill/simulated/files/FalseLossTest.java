@@ -4,8 +4,10 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.simulation.Links;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,40 @@ class FalseLossTest {
           it.assertNothingLostFor(WAIT.multipliedBy(3));
           assertThat(it.status().getRepair().getSingleCopy()).isZero();
           assertThat(it.status().getRepair().getUnreadable()).isZero();
+        });
+  }
+
+  /**
+   * Repair tries at least once a minute, so with 61 s a lost call is open when the copies return.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 61})
+  void copiesThatReturnEndALossSoonThoughRepairsCallsWereLost(int secondsOfLossBeforehand) {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(4, 1_000);
+          List<FileNodeHost> sound = it.service.fileNodes.subList(0, 2);
+          FileNodeHost emptied = it.service.fileNodes.getLast();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          emptied.files().wipe();
+          emptied.start();
+          it.driver.sleep(Duration.ofMinutes(6));
+          assertThat(it.status().getRepair().getLost()).isEqualTo(4);
+
+          Links links = it.service.simulation.links();
+          it.service.consensus.members().forEach(member -> links.ignore(member.name, emptied.name));
+          it.driver.sleep(SECOND.multipliedBy(secondsOfLossBeforehand));
+          sound.forEach(FileNodeHost::start);
+          it.driver.sleep(SECOND.multipliedBy(3));
+          links.heal();
+
+          assertThat(it.client.listLost("", 10)).isEmpty();
+          it.await(15, RepairScenario::isWhole);
         });
   }
 
