@@ -126,7 +126,7 @@ These are all the whole runs of `starved` before and after. Each had three cores
 | 766677068 | | 49 s | 52, 52 s |
 | 273419634 | | 53 s | 55, 56 s |
 
-Only the last two had the final code, which compares clocks as often as ever. The last column counts from the first start of a process, some seconds sooner than the check does.
+Only the last two compared clocks as often as ever, and all six still stretched replays' waits for memory. The last column counts from the first start of a process, some seconds sooner than the check does.
 A later cut is the worse one: its opens take 10 to 28 s, where a first cut's took about 4 in the two runs that we read. We did not find out why. It inherits longer tails, more runs and operations under way.
 
 ## What is left

@@ -44,7 +44,7 @@ Each row includes those above it. Rates are calls a second in the half minute af
 | Opens go before the backlog and operators' compactions; the catalog records lengths and beats less often; reads that wait for an append share their questions about clocks | The catalog fell from 0.34 to 0.28 cores, and `Confirm` from 108 to 43. The second cut's opens took 15 to 20 s and not 32. But appends became more frequent, and `Keep` rose from 40 to 150 | 73 and 57 s |
 | `Keep` and coordinators' `Witness` share streams, and the parts of a reply gather for 0.5 s | Not counted | over 73 s |
 | The young generation has at least 24 MB | In two runs side by side, a server's collections in one life fell from 40-113 to 10-24, and its pauses from 6-13 s to 2-4 | 84 s |
-| Waits for memory are stretched, awaited flushes go one at a time during the backlog, and no cache is warmed | Not measured alone | 95 and 91 s, while starts took up to 45 s |
+| Waits for memory are stretched ([since taken back](../bugs/flushes-waited-for-a-look-each.md)), awaited flushes go one at a time during the backlog, and no cache is warmed | Not measured alone | 95 and 91 s, while starts took up to 45 s |
 | In the minute after a recovery only 16 requests hold a cheap thread, and those give way every 50 ms. Callers get longer to ask for the next part | Before, one server often stood still for 15 s, and hundreds of its requests failed after `NOT_FOUND` or `DEADLINE_EXCEEDED`. By reading, cached reads kept both carriers, and it could not say "still at work" | 64 and 66 s, and see [the other runs](../bugs/chaos-on-two-cores-has-no-slack.md#nodes-know-when-they-are-starved) |
 
 The young generation was a surprise. A collection that needs 10 ms of a processor took 110 ms, so G1 missed its goal, and shrank the young generation to one or two regions, in a heap that was three quarters empty.

@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.Environment;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.Shard;
@@ -65,7 +66,8 @@ public final class CacheWarmer {
   private void work() throws InterruptedException {
     for (Runnable task = nextTask(); task != null; task = nextTask()) {
       while (!lifetime.isOver() && mustYield()) {
-        MemtableAccounting.restBeforeNextLook(lifetime.environment());
+        Environment environment = lifetime.environment();
+        environment.sleep(environment.stretched(MemtableAccounting.LOOK_EVERY));
       }
       if (lifetime.environment().isStarved()) {
         continue; // a block that nobody asks for is then not worth its fetch

@@ -26,7 +26,7 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
   private static final int HEAP_PER_REPLAY = 256 << 10;
 
   /** For those who wait for memory. Flushes free it without a word. */
-  private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+  static final Duration LOOK_EVERY = Duration.ofMillis(20);
 
   private final Environment environment;
   private final HostedShards shards;
@@ -169,12 +169,8 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
   @Override
   public void awaitReplays() throws InterruptedException {
     do {
-      restBeforeNextLook(environment);
+      environment.sleep(LOOK_EVERY);
     } while (held.get() > passBytes() && replays.get() > 0);
-  }
-
-  static void restBeforeNextLook(Environment environment) throws InterruptedException {
-    environment.sleep(environment.stretched(LOOK_EVERY));
   }
 
   /** Counts a shard that has its edits, until {@link #replayEnded}. */

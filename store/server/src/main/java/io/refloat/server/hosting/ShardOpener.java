@@ -209,7 +209,7 @@ public final class ShardOpener {
         memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
-      MemtableAccounting.restBeforeNextLook(environment);
+      environment.sleep(MemtableAccounting.LOOK_EVERY);
     }
   }
 
