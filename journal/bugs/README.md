@@ -8,6 +8,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |---|---|---|
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
+| SD2, SD3 | [One machine's leap of both clocks is believed](one-leap-was-believed.md) | open |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
