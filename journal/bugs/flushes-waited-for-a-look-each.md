@@ -28,7 +28,7 @@ That was not enough. The runs below are of the program that found the bug, on a 
 We had guessed that looks and flushes still set the pace, but the heap was full. Of its 256 MB, the stacks of 10,600 waiting threads took 58, some twenty decoded copies of each manifest about 25, and what `allOf` and `anyOf` had left on slow commands 12.
 Now at most 800 orphans have a thread, the commands of one recovery share a manifest, and a wait for commands leaves next to nothing behind. **But when one server of two died with a tail of 41 MB, the last shard took 63 s on three busy cores.** Each command of 512 shards may still read the whole tail, which is the next thing to try. The two changes of the third row were not measured alone, and have no test.
 
-With tails of 41 MB on four cores, `2e3b458a` took 66 s. A later build, whose replays [looked for memory less often while starved](../decisions/cpu-pressure.md), took 93 s. That is one run each, but we took the change back.
+With tails of 41 MB on four cores, `2e3b458a` took 66 s. A later build, whose replays [looked for memory less often while starved](../decisions/cpu-pressure.md), took 93 s. That is one run each, but we took the change back. It then took 83 s, so either noise or another change explains most of the difference.
 
 ## The tests
 
