@@ -423,6 +423,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
+| CO9 | [A retired file node stayed a keeper](retired-node-stayed-a-keeper.md) | fixed |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |

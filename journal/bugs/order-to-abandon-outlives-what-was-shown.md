@@ -37,4 +37,6 @@ If that node is gone for good, the operator gives the order again. So whatever h
 At first it was the node that was given up. So a second order, which named another lost file on a node that had gone silent since, also ended the first order's wait for it, even if it was cancelled.
 Now there is a counter for each copy. `SalvageTest.anOrderForAnotherFileGivesUpNoMoreOfThisLog` was seen to fail without that. An order makes up to three calls for each lost copy, 64 segments at a time, and the catalog keeps those counters.
 
-A disk that returns while the remains are being copied is still too late, and so is a node that nobody can reach. Both were silent for the whole wait when the operator gave up exactly those bytes, and nothing tells them from disks that are gone.
+After the copy of a sorted file, storage is asked again what is left. If there is more, the open fails and is repeated. That costs a second search of the copies. `ReturningDiskTest` was seen to fail without it.
+
+For a log or a file of runs, a disk that returns meanwhile is still too late. A log's remains are recorded at once, and those of runs are looked up once for many shards. A node that nobody can reach cannot be told from one that is gone.

@@ -12,6 +12,7 @@ import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.ReplaySource;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,6 +23,20 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
   /** The files that take its place, which are none if nothing is left. */
   List<SortedFile> ofSortedFile(FileRef ref) {
     List<FileRemains> remains = storage.salvageFile(ref.path());
+    List<SortedFile> copied = copy(ref, remains);
+    if (bytesOf(storage.salvageFile(ref.path())) > bytesOf(remains)) {
+      throw new StorageException(
+          StorageException.Reason.UNAVAILABLE,
+          "more of " + ref.path() + " has turned up, so it is copied again");
+    }
+    return copied;
+  }
+
+  private static long bytesOf(List<FileRemains> remains) {
+    return remains.stream().mapToLong(it -> it.end() - it.start()).sum();
+  }
+
+  private List<SortedFile> copy(FileRef ref, List<FileRemains> remains) {
     var sound =
         SalvagedCells.in(ref.path(), remains, false, it -> isIn(ref.range(), it), this::read);
     Iterator<WriteHistorySnapshot> left = sound.checkpoints(_ -> true);

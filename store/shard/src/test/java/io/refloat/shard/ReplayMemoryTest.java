@@ -144,7 +144,7 @@ class ReplayMemoryTest {
     }
   }
 
-  private record IdleHost(TestCluster cluster) implements ShardHost {
+  record IdleHost(TestCluster cluster) implements ShardHost {
     @Override
     public Schema schema() {
       return cluster.schema();

@@ -59,10 +59,14 @@ record SpareKeepers(NodeDirectory nodes) {
     return nodes.all().stream().filter(FileNodeInfo::isWorking);
   }
 
-  /** Whether it would have more keepers that work if it were made now. */
-  boolean couldBeMore(OpenSegment spare) {
+  /**
+   * Whether it would have more keepers that work if it were made now, or be rid of one that does
+   * not. A fence needs them all.
+   */
+  boolean couldBeBetter(OpenSegment spare) {
     long working = nodes.named(spare.keepers()).stream().filter(FileNodeInfo::isWorking).count();
-    return !spare.unused() && working < MOST && working < chooseFor(spare).size();
+    long worth = working < spare.keepers().size() ? 0 : working;
+    return !spare.unused() && worth < MOST && worth < chooseFor(spare).size();
   }
 
   /**

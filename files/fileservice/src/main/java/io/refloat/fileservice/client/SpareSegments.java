@@ -250,7 +250,7 @@ final class SpareSegments {
   private boolean isOutdated(OpenSegment spare, Predicate<FileNodeInfo> allowed) {
     Spread spread = spare.spread();
     return count(spare, node -> !nodes.isUnchanged(node)) > 0
-        || new SpareKeepers(nodes).couldBeMore(spare)
+        || new SpareKeepers(nodes).couldBeBetter(spare)
         || (!placement.isWidest(spread) && spread.isBelow(placement.best(allowed)));
   }
 

@@ -13,7 +13,9 @@ import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.OpenSources;
 import io.refloat.protocol.control.CommandReply;
@@ -36,7 +38,8 @@ import java.util.concurrent.CompletableFuture;
  * core's thread.
  *
  * <p>An open is adopted once the shard's contents are just what it began with. Its former owner had
- * then closed it, and has nothing more to report.
+ * then closed it, and has nothing more to report. A split or merge that made the shard is repeated
+ * first.
  */
 public final class LostAssignments {
   private final Term term;
@@ -48,6 +51,9 @@ public final class LostAssignments {
 
   /** They are kept back, since the rows may have gone to the children of a lost split or merge. */
   private final Map<ShardId, HandoverReport> lostCloses = new LinkedHashMap<>();
+
+  /** The operations that were waiting for a flush when this term began. */
+  private final Set<Long> inheritedFlushes = new HashSet<>();
 
   private long beganNanos;
   private long lossFoundNanos;
@@ -64,6 +70,11 @@ public final class LostAssignments {
   public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
     beganNanos = term.nanos();
+    for (ShardId id : state.unsettled()) {
+      if (state.shard(id).goal() instanceof TargetState.Flush(long request)) {
+        inheritedFlushes.add(request);
+      }
+    }
     for (ServerState server : state.servers().latest()) {
       if (isActiveIn(state) && server.stage() == ServerState.Stage.LIVE) {
         unheard.add(server.incarnation());
@@ -127,7 +138,11 @@ public final class LostAssignments {
     if (!isMending || lostEpochs.getOrDefault(open.getEpoch(), true)) {
       return true;
     }
-    ShardState shard = state.findShard(new ShardId(open.getShardId())).orElse(null);
+    var id = new ShardId(open.getShardId());
+    if (state.findShard(id).isEmpty()) {
+      LostReshaping.behind(open, state).ifPresent(it -> repeat(transaction, it, open));
+    }
+    ShardState shard = state.findShard(id).orElse(null);
     if (shard == null
         || shard.phase() == Phase.RECOVERING
         || state
@@ -139,7 +154,7 @@ public final class LostAssignments {
     }
     // If a later one was adopted first, this one had changed nothing.
     if (shard.epoch().value() < open.getEpoch()) {
-      if (sourcesOnceClosed(shard) != open.getSources()) {
+      if (sourcesOf(onceClosed(shard)) != open.getSources()) {
         return false;
       }
       close(transaction, shard);
@@ -197,8 +212,50 @@ public final class LostAssignments {
     }
   }
 
-  private long sourcesOnceClosed(ShardState shard) {
-    ShardState closed = lastEditsOf(shard).isEmpty() ? shard : shard.withEditsIn(shard.server(), 0);
+  /** Does nothing until the parents have closed with just what the child began with. */
+  private void repeat(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      LostReshaping lost,
+      OpenedEpoch child) {
+    ShardState whole =
+        lost.parents().stream().map(this::onceClosed).reduce(ShardState::followedBy).orElseThrow();
+    if (!lost.parents().stream().allMatch(this::hasLetGo)
+        || sourcesOf(whole.clippedTo(StateWire.range(child.getRange()))) != child.getSources()) {
+      return;
+    }
+    if (transaction.areFree(lost.operation().locks(transaction.state()))) {
+      lost.parents().forEach(parent -> close(transaction, parent));
+      transaction.change(lost.commit());
+      return;
+    }
+    // If the log has the operation's start, it goes on by itself. But no closed shard can flush.
+    for (ShardState parent : lost.parents()) {
+      if (parent.goal() instanceof TargetState.Flush(long request)
+          && inheritedFlushes.contains(request)
+          && transaction
+              .procedure(new ProcedureId(request))
+              .filter(it -> it.kind().equals(lost.operation().kind()))
+              .isPresent()) {
+        transaction.change(new ClusterChange.ShardsAdvanced(Advance.FLUSHED, List.of(parent.id())));
+        close(transaction, parent);
+      }
+    }
+  }
+
+  private boolean hasLetGo(ShardState shard) {
+    HandoverReport close = lostCloses.get(shard.id());
+    return shard.isAtRest()
+        || (close != null
+            && close.epoch().equals(shard.epoch())
+            && shard.assignment().hasLivingOwner()
+            && shard.assignment().formerLease().isZero());
+  }
+
+  private ShardState onceClosed(ShardState shard) {
+    return lastEditsOf(shard).isEmpty() ? shard : shard.withEditsIn(shard.server(), 0);
+  }
+
+  private static long sourcesOf(ShardState closed) {
     return OpenSources.fingerprint(StateWire.open(closed, Duration.ZERO));
   }
 

@@ -75,6 +75,17 @@ public record ShardState(
             new UnflushedWalRef(log, epoch(), range, assignment.flushedThrough(), bytes)));
   }
 
+  /** With the rows and contents that a child of its split would have. */
+  public ShardState clippedTo(RowKeyRange part) {
+    return closed(id, table, part, contents.clippedTo(part), goal);
+  }
+
+  /** With the rows and contents that the child of its merge with {@code upper} would have. */
+  public ShardState followedBy(ShardState upper) {
+    return closed(
+        id, table, range.spanning(upper.range), contents.followedBy(upper.contents), goal);
+  }
+
   ShardState with(ShardContents other) {
     return new ShardState(id, table, range, other, assignment, goal, version);
   }

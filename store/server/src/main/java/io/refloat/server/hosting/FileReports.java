@@ -114,6 +114,8 @@ public final class FileReports {
                         .addOpenedBuilder()
                         .setShardId(it.getShardId())
                         .setEpoch(it.getEpoch())
+                        .setTableId(it.getOpen().getTableId())
+                        .setRange(it.getOpen().getRange())
                         .setSources(OpenSources.fingerprint(it.getOpen()))));
   }
 

@@ -1,7 +1,10 @@
 package io.refloat.drill.simulated.files;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.refloat.environment.RackNames;
 import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.Copy;
 import io.refloat.storage.LogWriter;
@@ -122,6 +125,42 @@ class StalledStorageTest {
           it.node(avoidable.get()).kill();
 
           assertAppends(it, writer);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "ST10", failsWith = "in vain until the append is acknowledged")
+  void soItDoesIfThatNodeAlsoHoldsItsSuccessor() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          it.node("file-node-1").kill();
+
+          assertAppends(it, writer);
+        });
+  }
+
+  /** A fence may need every keeper of a spare. */
+  @Test
+  void aRetiredNodeIsNoLongerAKeeper() {
+    RepairScenario.runAtNewest(
+        scratch,
+        5,
+        6,
+        it -> {
+          it.startLog(LOG, 5);
+          String keeper = it.segmentsOf(LOG).getLast().getKeepers(0);
+
+          retire(it, keeper).kill();
+
+          assertThat(it.segmentsOf(LOG))
+              .noneMatch(spare -> spare.getKeepersList().contains(keeper));
         });
   }
 

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole store loses power. Two disks of one log come back old, and the third comes back late. */
@@ -243,7 +244,6 @@ class StoreOnOldDisksTest {
   }
 
   @Test
-  @KnownBug(id = "K34", failsWith = "the shard is not served here")
   void soDoTheRowsOfAShardWhoseSplitWasUndone() {
     withATable(
         1,
@@ -252,6 +252,87 @@ class StoreOnOldDisksTest {
           loseTheRecordsOf(split, simulation, store, client);
 
           assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
+        });
+  }
+
+  /** The log goes back to before the operation, or to some moment of it. */
+  @ParameterizedTest
+  @CsvSource({"false, -1", "false, 0", "false, 8", "false, 16", "true, -1", "true, 0", "true, 8"})
+  void anUndoneSplitOrMergeKeepsEveryWrite(boolean merges, int millis) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          var split = OperationRequest.splitShard("t", ByteString.copyFromUtf8("m"));
+          var operation =
+              merges ? OperationRequest.mergeShards("t", ByteString.copyFromUtf8("a")) : split;
+          if (merges) {
+            client.admin().run(split);
+            simulation.driver().sleep(SECOND.multipliedBy(3));
+          }
+          holdLengthsBack(store);
+          long early = millis < 0 ? 0 : client.admin().submit(operation);
+          simulation.driver().sleep(Duration.ofMillis(Math.max(millis, 0)));
+          loseTheRecordsOf(
+              () -> {
+                client.admin().await(millis < 0 ? client.admin().submit(operation) : early);
+                client.table("t").write(RowChange.of("a").put("f", "q", "x"));
+                client.table("t").write(RowChange.of("z").put("f", "q", "x"));
+              },
+              simulation,
+              store,
+              client);
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          assertThat(other.table("t").scan(Scan.all())).hasSize(3);
+          assertThat(other.admin().shards("t")).hasSize(merges ? 1 : 2);
+          store.host(ownerOfTheShard(other)).kill();
+          restartCoordinators(store);
+          assertThat(other.table("t").scan(Scan.all())).hasSize(3);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void aLostEpochIsNotGivenOutAgainWhileItsServerPauses() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String owner = ownerOfTheShard(client);
+          String next = owner.equals("server-1") ? "server-2" : "server-1";
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
+          loseTheRecordsOf(
+              () -> {
+                client
+                    .admin()
+                    .run(OperationRequest.moveShard("t", ByteString.copyFromUtf8("a"), next));
+                client.table("t").write(RowChange.of("after").put("f", "q", "x"));
+                for (String server : List.of(owner, next)) {
+                  var process = store.host(server).process();
+                  process.pause();
+                  simulation.driver().after(Duration.ofMillis(1_900), process::resume);
+                }
+                simulation.driver().start("create", () -> other.admin().submit(create));
+              },
+              simulation,
+              store,
+              client);
+
+          assertThat(other.table("t").scan(Scan.all())).hasSize(2);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void aTableWhosePurgeWasUndoneIsGoneOrServes() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          loseTheRecordsOf(OperationRequest.dropTable("t").purging(), simulation, store, client);
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          assertThat(other.admin().tables().isEmpty() || other.table("t").get("old").isPresent())
+              .isTrue();
         });
   }
 
