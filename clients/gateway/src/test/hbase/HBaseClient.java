@@ -163,6 +163,10 @@ void altered(Connection connection, String request) throws Exception {
     case "no-timestamps" -> expect(0, table.get(get.setFilter(new TimestampsFilter(List.of()))).size());
     case "family-range-of-all" -> expect(3, table.get(get.readAllVersions().setColumnFamilyTimeRange(F, 1, 3)).size());
     case "offset" -> expect(0, table.get(get.setRowOffsetPerColumnFamily(1)).size());
+    case "or-keys-only" -> {
+      var either = new FilterList(FilterList.Operator.MUST_PASS_ONE, new ColumnPrefixFilter(Q), new KeyOnlyFilter());
+      expect(0, table.get(get.setFilter(either)).value().length);
+    }
     case "flags" -> {
       var anyCase = new RegexStringComparator("Q", Pattern.CASE_INSENSITIVE);
       expect(1, table.get(get.setFilter(new ValueFilter(CompareOperator.EQUAL, anyCase))).size());

@@ -88,6 +88,12 @@ class ForeignClientsTest {
   }
 
   @Test
+  @KnownBug(id = "BH4", failsWith = "expected 0, but got 1")
+  void keysOnlyStripsValuesAlsoAmongAlternatives() throws Exception {
+    request("or-keys-only");
+  }
+
+  @Test
   void anEmptyValueEqualsAnEmptyOne() throws Exception {
     request("empty-value");
   }
