@@ -419,3 +419,8 @@ Somebody who wrote none of them read the changes to existing tests, drills, mode
 | `StoredFormatsTest` | As strict. One checksum changed, with the version |
 | The planted `confirm-by-a-round-under-way` | The same bug. Only its context changed |
 | All others | New arguments and moved helpers, with the same assertions |
+`ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get. Nobody else has checked that.
+Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).
+
+`LostLogTest` demanded that a plain drop commit though its log is missing. It now demands [a rollback, and completion after `lost abandon`](bugs/drop-waits-a-day-for-a-lost-log.md), and waits the day for a log that is lost after the commit.
+`ChangedLimitsTest` fills the room for returned ranges with a snapshot of the whole table, since [those of undos no longer take it](bugs/undos-swelled-the-schema.md). Nobody else has checked either.

@@ -315,7 +315,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
 | PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
 | PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |
-| CH1 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | open |
+| CH1 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed |
 | OT1 | [The printed undo of a drop returned a later table of that name](printed-undo-returned-a-namesake.md) | fixed |
 | OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |
 | RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |

@@ -1,6 +1,6 @@
 # A drop waits a day for a log that is lost
 
-Id: CH1. Status: open.
+Id: CH1. Status: fixed.
 
 Found by: a review of the checks at cluster version 9, which asked why the three small tests of `LostLogTest` ran for over five minutes.
 
@@ -8,6 +8,12 @@ Found by: a review of the checks at cluster version 9, which asked why the three
 
 **Cause.** The snapshot for undo must have every acknowledged write, so the drop waits for the log. It goes on only when that snapshot expires, after a day. The test set no limit on the drop, so it waited through a day of virtual time.
 
-**Not fixed.** No attempt was made. To give the undo up at once would make a drop final that did not ask to be, though the log may yet return. A better cure is to refuse a plain drop before its commit while a log of the table is known to be lost.
+**Fix.** Before its commit, a drop that keeps an undo has the logs of its recovering shards verified, as a restore has its files. If one is lost it is rolled back and names it, and the table stays. It completes after `lost abandon`, or with `--purge`.
 
-**Tests.** In `LostLogTest`, `aPlainDropOfSuchATableDoesNotWaitADay` is expected to fail. The others demand that a purging drop ends at once, and a plain one when its day is over.
+To give the undo up would make a drop final that did not ask to be, though the log may yet return. To free the name without the fence would let a server that is only cut off go on taking writes for a dropped table.
+
+A log that is lost after the commit still holds the drop until it is given up or the undo goes, as it holds any shard that needs it.
+
+**Tests.** `LostLogTest.aPlainDropOfSuchATableDoesNotWaitADay` was seen to fail. `aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo` has the later loss.
+
+**Cost.** A drop amid a recovery first waits for a survey of storage.

@@ -8,15 +8,25 @@ Found by: an independent test of recovery at `67bf8071`.
 
 **Cause.** The flush takes minutes, so every shard has new edits by its end. Each close then writes a file, and none reopens before the last has closed.
 
-**Fix so far.** The operation is [rolled back after 45 s](healthy-shards-stayed-closed.md), which is within a request's timeout.
+**A first bound.** The operation is [rolled back after 45 s](healthy-shards-stayed-closed.md), which is within a request's timeout.
 A first limit of 30 s was tried with 12,000 shards on three cores: a read waited 30.6 s and no request failed, but a truncation that had completed before was rolled back.
 
-**What is left.** The pause should be that of a split. These were considered, and none was built:
+**Fix.** From version 10 these closes hand their last edits to the coordinator, as a split's do, and write no file.
 
-| idea | against |
+- A server keeps its copy of a shard's edits from a requested flush on, and no longer for a few seconds only. `RecentEditsPool` bounds them all, and the oldest gives way.
+- A range delete cuts the references to those edits as it cuts those to files. The next owner replays a cleared part for its outcomes alone, so a retry brings nothing back. The undo snapshot keeps them uncleared.
+- After a load they are older than a file. Such a shard's first flush comes early and counts no versions, and its compactions wait for it.
+- Whether a close may hand over follows from the state, so it outlives a takeover. Batches of opens count the edits that they carry.
+
+| rejected, by reasoning | against |
 |---|---|
 | Flush again until little is left | Shards are flushed at about 90 a second, and dirtied ten times as fast |
-| Hand the last edits over, as a split does | Heirs would have to replay outcomes without rows, which needs a new stored form. All handovers share 16 MB, which about three times this load would fill |
+| Slow the writers until that converges | Their requests would time out instead |
 | Close and reopen a few shards at a time | The range would no longer go at one instant |
+| One last file for many shards | It has no bound on bytes, but a file belongs to one epoch for the garbage collector, and has one write history |
 
-**Test.** `HeldUpOperationsTest.aTruncationOfManyBusyShardsPausesThemOnlyBriefly` is expected to fail.
+**Cost.** Up to an eighth more memory beside a server's memtables. An undo snapshot keeps the handed-over edits in the coordinator's heap for its day.
+
+**What is left.** A shard with over 128 KB of new edits, or past the server's or coordinator's allowance, still flushes as it closes. Thousands of those still meet the 45 s.
+
+**Tests.** `HeldUpOperationsTest.aTruncationOfManyBusyShardsPausesThemOnlyBriefly` was the expected failure. `BusyShardsTest` has the other operations, the undo, and the expected failure of what is left. `RangeDeleteTest` retries a write that was handed over.

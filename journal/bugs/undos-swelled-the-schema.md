@@ -1,6 +1,6 @@
 # Undos past a raised limit filled the coordinator's heap
 
-Id: BR1. Status: fixed.
+Id: BR1. Status: fixed in part.
 
 Found by: an independent test of the fixes at `67a9cd19`.
 
@@ -12,6 +12,10 @@ Found by: an independent test of the fixes at `67a9cd19`.
 
 To store each range once for all families and snapshots would allow more undos. That changes the formats, and was not tried.
 
+**The square is gone.** From version 10, the snapshot of a range keeps only the returned ranges that overlap it, so the state grows in step with the undos. `ChangedLimitsTest.theSnapshotsOfEarlierUndosLeaveRoomForFurtherOnes` was seen to fail.
+
+**What is left.** A family still takes at most 100 ranges, since a read looks at each for every column. To lift that, ranges would have to be retired once their files are rewritten, which the coordinator cannot tell. `anyNumberOfRangesReturnPastARaisedLimit` is expected to fail.
+
 **Test.** `ChangedLimitsTest.undosPastARaisedLimitAreRefusedBeforeTheyFillTheCoordinator` was seen to fail. The added weight has no test of its own.
 
-**Cost.** With 100 families and keys of 4 KB, the fourth such undo is refused. Its snapshot stays and can be cloned. Deleting the earlier undos' snapshots makes some room.
+**Cost.** With 100 families and keys of 4 KB, the fifth such undo is refused. Its snapshot stays and can be cloned.

@@ -89,7 +89,8 @@ final class Incarnation {
                 process.coordinator(),
                 settings.timeouts().forARecord(),
                 lifetime,
-                () -> process.network().version().allows(ClusterVersion.V9)));
+                () -> process.network().version().allows(ClusterVersion.V9)),
+            settings.flush().memoryBytes());
     var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
     var heldTables = new PinnedMemtables(process.environment());
     var context =

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
@@ -49,5 +50,21 @@ public record OpenSpec(
         List.of(),
         List.of(),
         Optional.empty());
+  }
+
+  /**
+   * Whether one of these files may have a later edit of a row than an inheritance has. That is so
+   * if a bulk load came after a handover.
+   */
+  boolean inheritsFromBefore(List<SortedFile> opened) {
+    for (ReplaySource edits : inheritances) {
+      for (SortedFile file : opened) {
+        if (file.newest().epoch() > edits.epoch().value()
+            && file.ref().range().overlaps(edits.range())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

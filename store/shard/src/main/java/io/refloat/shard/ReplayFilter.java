@@ -20,6 +20,7 @@ final class ReplayFilter {
   private final Epoch epoch;
   private final KeyRange range;
   private final boolean hasHoles;
+  private final boolean cleared;
   private final long covered;
   private final long startHead;
   private final long endHead;
@@ -34,6 +35,7 @@ final class ReplayFilter {
     this.epoch = inheritance.epoch();
     this.range = range;
     hasHoles = inheritance.hasHoles();
+    cleared = inheritance.cleared();
     if (hasHoles) {
       runsAhead.addAll(runs);
     }
@@ -73,6 +75,11 @@ final class ReplayFilter {
     boolean plainlyInside =
         Long.compareUnsigned(head, startHead) > 0 && Long.compareUnsigned(head, endHead) < 0;
     return plainlyInside || edit.isHorizon() || edit.isIn(range);
+  }
+
+  /** Whether the edits that it admits leave their history, but no cell. */
+  boolean isCleared() {
+    return cleared;
   }
 
   private boolean isInRun() {

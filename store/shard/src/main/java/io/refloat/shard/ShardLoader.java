@@ -67,7 +67,16 @@ final class ShardLoader {
                     new WalBackedEdits(
                         rebuilt, opening, files.filtersAsOfNow(CompactionScope.SCATTERED)))
             .orElse(null);
-    var replay = new WalReplay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
+    var replay =
+        new WalReplay(
+            dedup,
+            spills,
+            left,
+            runs,
+            ofLostRuns,
+            opening.inheritsFromBefore(recorded),
+            memoryBytes,
+            cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (ReplaySource inheritance : inheritances) {
@@ -124,7 +133,7 @@ final class ShardLoader {
     List<RunOutline> runs =
         unflushedRuns(inheritance).stream().map(CheckpointedRun::outline).toList();
     try {
-      if (inheritance.epoch().value() > opening.filesLostThroughEpoch()) {
+      if (!inheritance.cleared() && inheritance.epoch().value() > opening.filesLostThroughEpoch()) {
         ReplayFilter.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
       }
       var strand = new ReplayFilter(inheritance, rangeOf(inheritance), runs);

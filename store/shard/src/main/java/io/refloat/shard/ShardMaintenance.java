@@ -47,6 +47,9 @@ final class ShardMaintenance {
   /** If so, the first flush writes a file for the write history, even if it has no cell for it. */
   private final boolean hasClearedFiles;
 
+  /** If so, compactions wait for the first flush, which sees no unbroken stretch of edits. */
+  private final boolean inheritsFromBeforeFiles;
+
   private final Lock flushing = new ReentrantLock();
   private final Lock compacting = new ReentrantLock();
 
@@ -74,6 +77,7 @@ final class ShardMaintenance {
     this.policy = new CompactionPolicy(files.blockBytes());
     range = opening.range();
     fewestFiles = new AtomicInteger(opening.files().size());
+    inheritsFromBeforeFiles = opening.inheritsFromBefore(contents.current().files());
     hasClearedFiles = !opening.cleared().isEmpty();
     this.flushed = new Flushed(0, opening.inheritances().isEmpty() && !hasClearedFiles);
   }
@@ -110,7 +114,8 @@ final class ShardMaintenance {
     FileMaker.Inputs cursors =
         scope ->
             ReadView.plus(sources.unflushed().takenCursors(scope), inherited.cursorsToFlush(scope));
-    SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
+    CompactionScope reach = isOutOfOrder() ? CompactionScope.SCATTERED : inherited.reachOfFlush();
+    SortedFile file = files.write(cursors, reach, checkpoint, cancelled);
     List<SortedFile> written = ReadView.plus(inherited.spilled(), List.of(file));
     partlySpilled = null;
     contents.waste().flushed();
@@ -128,6 +133,10 @@ final class ShardMaintenance {
     } finally {
       reporting.unlock();
     }
+  }
+
+  private boolean isOutOfOrder() {
+    return inheritsFromBeforeFiles && !flushed.inheritance();
   }
 
   /** Leaves the flush as many of those files as it can merge. Reads see none of this yet. */
@@ -156,6 +165,9 @@ final class ShardMaintenance {
   }
 
   @Nullable CompactionPlan compactionPlan() {
+    if (isOutOfOrder()) {
+      return null;
+    }
     List<SortedFile> all = contents.current().files();
     return contents.waste().payForACompaction(all)
         ? CompactionPlan.ofAll(all, all)
@@ -190,7 +202,7 @@ final class ShardMaintenance {
   }
 
   boolean needsSurvey() {
-    return policy.isDue(surveyOf(contents.current().files()));
+    return !isOutOfOrder() && policy.isDue(surveyOf(contents.current().files()));
   }
 
   /** The lock keeps the files from being deleted meanwhile. */
@@ -221,6 +233,9 @@ final class ShardMaintenance {
 
   /** Files that are flushed meanwhile may be left out, or it might never end. */
   void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    if (isOutOfOrder()) {
+      flush(cancelled);
+    }
     compacting.lockInterruptibly();
     try {
       List<SortedFile> left = contents.current().files();

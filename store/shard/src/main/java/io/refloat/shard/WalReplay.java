@@ -46,6 +46,7 @@ final class WalReplay {
   private final @Nullable WalBackedEdits left;
   private final List<SortedFile> runs;
   private final List<SortedFile> salvaged;
+  private final boolean precedesFiles;
   private final long memoryBytes;
   private final long tableBytes;
   private final BooleanSupplier cancelled;
@@ -66,12 +67,14 @@ final class WalReplay {
       @Nullable WalBackedEdits left,
       List<SortedFile> runs,
       List<SortedFile> salvaged,
+      boolean precedesFiles,
       long memoryBytes,
       BooleanSupplier cancelled) {
     this.history = history;
     this.spills = spills;
     this.left = left;
     this.runs = runs;
+    this.precedesFiles = precedesFiles;
     this.salvaged = salvaged;
     this.memoryBytes = memoryBytes;
     this.tableBytes = Math.max(memoryBytes / TABLES_IN_MEMORY, SMALLEST_TABLE_BYTES);
@@ -84,7 +87,7 @@ final class WalReplay {
       int at = place;
       ByteBuffer buffer = buffers.next().slice();
       while (buffer.hasRemaining()) {
-        if (left != null && !hasRoomForPiece(buffer)) {
+        if (left != null && !strand.isCleared() && !hasRoomForPiece(buffer)) {
           leavePiece(left, strand, buffer, () -> again.apply(at));
         } else {
           for (var edit = new EditScanner(takePiece(buffer)); edit.next(); ) {
@@ -139,7 +142,7 @@ final class WalReplay {
 
   private void take(ReplayFilter strand, EditScanner edit) {
     if (strand.admit(edit)) {
-      receipts.add(building.add(edit));
+      receipts.add(strand.isCleared() ? edit.read(_ -> {}) : building.add(edit));
     }
     sawEdit = true;
   }
@@ -186,7 +189,7 @@ final class WalReplay {
 
   /** The runs of one epoch lie between its replayed edits and those of the epoch before. */
   private CompactionScope reachOfSpills() {
-    return runs.isEmpty() && salvaged.isEmpty()
+    return runs.isEmpty() && salvaged.isEmpty() && !precedesFiles
         ? CompactionScope.UNBROKEN
         : CompactionScope.SCATTERED;
   }

@@ -126,6 +126,12 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     return index.hitsOn(snapshot).map(hit -> hit.loss().path()).findFirst();
   }
 
+  Optional<String> anyLostLogOf(List<IncarnationId> servers) {
+    Set<String> paths =
+        servers.stream().map(it -> StorageLayout.serverLog(it.value())).collect(Collectors.toSet());
+    return among(paths).stream().map(Loss::path).findFirst();
+  }
+
   /** One of the sorted files that storage has lost, or does not even list. */
   Optional<String> anyLostOf(List<String> files) {
     var unseen = new TreeSet<>(files);

@@ -107,7 +107,10 @@ public final class AssignmentDriver {
     ClusterState state = transaction.state();
     admission
         .admit(state.shards().size())
-        .forEach(id -> pending.follow(state.shard(id), term.nanos()));
+        .forEach(
+            id ->
+                pending.follow(
+                    state.shard(id), state.shard(id).handedOverBytes(state), term.nanos()));
     commands.sendDue(transaction);
   }
 
@@ -158,7 +161,7 @@ public final class AssignmentDriver {
     if (admission.holdsBack(shard, transaction)) {
       pending.withdraw(shard.id());
     } else {
-      pending.follow(shard, term.nanos());
+      pending.follow(shard, shard.handedOverBytes(transaction.state()), term.nanos());
     }
     quarantine.follow(shard);
     crashCounts.follow(shard);

@@ -8,8 +8,10 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TargetState;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.PrepareRequest;
 import java.util.HashMap;
@@ -18,11 +20,16 @@ import java.util.Map;
 /**
  * The shards that a move, split or merge is about to close and reopen. Such a shard may hand over
  * its last few edits instead of flushing them, and its next server reads ahead meanwhile. A new
- * coordinator knows of none, and has them flushed.
+ * coordinator knows of none. From version 10 any shard that an operation will reopen may hand over.
  */
 final class Handovers {
-  /** They stay in the state until the next owner flushes, some seconds later. */
+  /**
+   * They stay in the state until the next owner flushes, some seconds later, or an undo expires.
+   */
   private static final long MOST_BYTES_KEPT = 16 << 20;
+
+  /** A truncation closes all of a table's shards, minutes after it has flushed the first. */
+  private static final long MORE_FOR_LARGE_TABLES = Runtime.getRuntime().maxMemory() / 16;
 
   private final Term term;
   private final Map<ShardId, Effect.ExpectHandover> expected = new HashMap<>();
@@ -58,6 +65,13 @@ final class Handovers {
   }
 
   boolean isAllowed(ClusterState state, ShardState shard) {
+    TableState table = state.table(shard.table());
+    if (state.handsOverAtAnyClose()) {
+      long forTable = (long) table.shards().size() * Limits.MAX_HANDOVER_BYTES;
+      return shard.goal() instanceof TargetState.Closed
+          && table.stage() == TableState.Stage.SERVING
+          && state.handoverBytes() < MOST_BYTES_KEPT + Math.min(forTable, MORE_FOR_LARGE_TABLES);
+    }
     return expected.containsKey(shard.id())
         && state.handoverBytes() < MOST_BYTES_KEPT
         && !ClusterVersion.V7.isAfter(state.version().active());

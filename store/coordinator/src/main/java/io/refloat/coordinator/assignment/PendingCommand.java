@@ -83,10 +83,10 @@ final class PendingCommand {
   int calls;
   int failures;
 
-  PendingCommand(Need need, ShardState shard, long nowNanos) {
+  PendingCommand(Need need, ShardState shard, long handedOverBytes, long nowNanos) {
     this.need = need;
     this.bytesToReplay = shard.contents().bytesToReplay();
-    this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) : 0;
+    this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) + handedOverBytes : 0;
     this.givenNanos = nowNanos;
     this.sinceNanos = nowNanos;
     this.advancedNanos = nowNanos;

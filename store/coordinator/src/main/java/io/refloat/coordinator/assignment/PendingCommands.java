@@ -34,7 +34,7 @@ final class PendingCommands {
   }
 
   /** Makes the shard's order the one that its state calls for. */
-  void follow(ShardState shard, long nowNanos) {
+  void follow(ShardState shard, long handedOverBytes, long nowNanos) {
     Optional<Need> need = Need.of(shard);
     PendingCommand old = current.get(shard.id());
     if (old != null && need.isPresent() && old.need.equals(need.get())) {
@@ -47,7 +47,7 @@ final class PendingCommands {
     if (need.isEmpty()) {
       return;
     }
-    var order = new PendingCommand(need.get(), shard, nowNanos);
+    var order = new PendingCommand(need.get(), shard, handedOverBytes, nowNanos);
     current.put(shard.id(), order);
     due.add(order);
     if (order.need.kind() == Kind.OPEN) {

@@ -43,6 +43,9 @@ public sealed interface Effect {
 
   record VerifySnapshot(ProcedureId operation, String snapshot) implements Verify {}
 
+  /** For the logs of dead servers, which a drop's snapshot would need. */
+  record VerifyLogs(ProcedureId operation, List<IncarnationId> servers) implements Verify {}
+
   record VerifyLoad(ProcedureId operation, long load, List<Long> files) implements Verify {}
 
   /** Answers an operation if disks have no room for flushes before it has committed. */

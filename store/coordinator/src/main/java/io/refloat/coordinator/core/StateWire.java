@@ -233,7 +233,8 @@ public final class StateWire {
         Bequest.newBuilder()
             .setDeadIncarnation(bequest.server().value())
             .setEpoch(bequest.epoch().value())
-            .setFlushedThrough(bequest.flushedThrough());
+            .setFlushedThrough(bequest.flushedThrough())
+            .setCleared(bequest.cleared());
     if (!bequest.range().equals(whole)) {
       message.setRange(range(bequest.range()));
     }

@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterHistory;
 import io.refloat.coordinator.state.ClusterImage;
@@ -10,6 +11,7 @@ import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.Drain;
 import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.IdCounters;
+import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.OperatorSettings;
 import io.refloat.coordinator.state.RecoveryState;
 import io.refloat.coordinator.state.RowKeyRange;
@@ -57,6 +59,9 @@ final class ClusterImageFormat {
   private static final int GIVEN_UP = 1;
   private static final int CLEARED = 2;
   private static final int LOADED = 4;
+
+  /** A mark of a bequest, beside {@link #CLEARED}. */
+  private static final int OF_WHOLE_SHARD = 1;
 
   /** The version before. It has no history or cluster version, and its tables no granularity. */
   private static final int WITHOUT_GRANULARITY = 10;
@@ -304,8 +309,12 @@ final class ClusterImageFormat {
     out.list(
         shard.contents().bequests(),
         (_, bequest) -> {
-          writeRange(
-              out.server(bequest.server()).number(bequest.epoch().value()), bequest.range(), shard);
+          boolean whole = bequest.range().equals(shard.range());
+          out.server(bequest.server()).number(bequest.epoch().value());
+          out.number((whole ? OF_WHOLE_SHARD : 0) | (bequest.cleared() ? CLEARED : 0));
+          if (!whole) {
+            out.range(bequest.range());
+          }
           out.number(bequest.flushedThrough()).number(bequest.bytes());
         });
     out.number(shard.contents().filesLostThrough().value());
@@ -359,8 +368,12 @@ final class ClusterImageFormat {
   }
 
   private static UnflushedWalRef readBequest(StateDecoder in, RowKeyRange whole) {
+    IncarnationId server = in.server();
+    AssignmentEpoch epoch = in.epoch();
+    long marks = in.number();
+    RowKeyRange range = (marks & OF_WHOLE_SHARD) != 0 ? whole : in.range();
     return new UnflushedWalRef(
-        in.server(), in.epoch(), readRange(in, whole), in.number(), in.number());
+        server, epoch, range, in.number(), in.number(), (marks & CLEARED) != 0);
   }
 
   /** Nearly every reference has its shard's own range, which is then neither stored nor copied. */

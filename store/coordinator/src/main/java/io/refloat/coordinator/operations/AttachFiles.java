@@ -24,7 +24,7 @@ import java.util.Set;
 
 /**
  * Gives a table the files of a bulk load, all in one record. Their shards are flushed and closed
- * for that, since a shard takes its unflushed edits to be later than all its files.
+ * for that, so that each edit is either before the load or after it.
  *
  * @param files their numbers, until the load is sealed with them
  * @param range from their first row to their last, once it is
@@ -93,7 +93,7 @@ public record AttachFiles(
   /** If a server dies meanwhile, the other shards serve again while its own are recovered. */
   private Next close(Step<ClusterState, ClusterChange, Effect> step) {
     List<ShardState> shards = shardsIn(step.state());
-    if (shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
+    if (shards.stream().anyMatch(it -> it.hasEditsInDeadLog(step.state()))) {
       var _ = ShardSteps.open(step, shards);
       return again(step.remember(at(range.start(), false)));
     }

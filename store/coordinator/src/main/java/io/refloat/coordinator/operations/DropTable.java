@@ -1,15 +1,19 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.admin.SnapshotOrigin;
+import java.util.List;
 
 /**
  * Drops a table. It commits first, so that its shards can be closed without a flush if nothing is
@@ -32,7 +36,7 @@ public record DropTable(String table, boolean undoable) implements Operation {
   public Plan<ClusterState, ClusterChange, Effect> plan() {
     if (undoable) {
       return Plan.<ClusterState, ClusterChange, Effect>begin()
-          .step("check", this::check, Step::done)
+          .step("check", this::checkLogs, Step::done)
           .commit("hide it from clients", this::hide)
           .then(
               "close each shard and keep its files",
@@ -46,6 +50,24 @@ public record DropTable(String table, boolean undoable) implements Operation {
         .step("check", this::check, Step::done)
         .commit("hide it from clients", step -> retire(step, tableIn(step.state())).done())
         .then("close its shards and remove it", step -> remove(step, table));
+  }
+
+  /** Past its commit it would wait for a lost log, and keep the name, until its undo expired. */
+  private Next checkLogs(Step<ClusterState, ClusterChange, Effect> step) {
+    ClusterState state = step.state();
+    if (refusal(state).isPresent() || step.isAnswered()) {
+      return check(step);
+    }
+    List<IncarnationId> unfenced =
+        state
+            .shardsIn(tableIn(state), RowKeyRange.ALL)
+            .filter(it -> it.phase() == Assignment.Phase.RECOVERING)
+            .map(ShardState::server)
+            .distinct()
+            .toList();
+    return unfenced.isEmpty()
+        ? step.done()
+        : step.send(new Effect.VerifyLogs(step.id(), unfenced)).waitFor(step.id());
   }
 
   private Next hide(Step<ClusterState, ClusterChange, Effect> step) {

@@ -145,7 +145,8 @@ public record ReplaceRows(
       return step.done();
     }
     List<ShardState> shards = shardsIn(step.state());
-    if (keepsTable(step.state()) && shards.stream().anyMatch(ShardState::hasEditsInDeadLog)) {
+    if (keepsTable(step.state())
+        && shards.stream().anyMatch(it -> it.hasEditsInDeadLog(step.state()))) {
       return step.fail("the server of one of the shards died; try again once it serves");
     }
     return walk(step).map(ShardWalk::closeInTime).orElseGet(step::done);

@@ -27,7 +27,8 @@ record TableRenewal(Step<ClusterState, ClusterChange, Effect> step, TableState t
 
   boolean isFlushedAndClosed() {
     return table.isAtRest()
-        && table.shards().stream().noneMatch(id -> step.state().shard(id).hasEditsInDeadLog());
+        && table.shards().stream()
+            .noneMatch(id -> step.state().shard(id).hasEditsInDeadLog(step.state()));
   }
 
   Next begin() {

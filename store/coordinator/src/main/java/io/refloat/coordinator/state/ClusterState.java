@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Waker;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -232,6 +233,15 @@ public final class ClusterState {
   /** The size of the edits that closed shards have handed over, and nobody has flushed yet. */
   public long handoverBytes() {
     return handoverBytes;
+  }
+
+  /** Whether rows may be cleared, and files loaded, over edits that have been handed over. */
+  public boolean handsOverAtAnyClose() {
+    return !ClusterVersion.V10.isAfter(version().active());
+  }
+
+  boolean isHandedOver(UnflushedWalRef edits) {
+    return deadLog(edits.server()).filter(FencedWalState::isHandover).isPresent();
   }
 
   boolean hasLogWithHoles() {

@@ -87,6 +87,11 @@ public record FamilyDescriptor(
     return former.equals(earlier.former) && returned.equals(earlier.returned);
   }
 
+  FamilyDescriptor forRows(RowKeyRange range) {
+    return withReturned(
+        returned.stream().filter(it -> it.rows().clippedTo(range).isPresent()).toList());
+  }
+
   FamilyDescriptor withReturned(List<ReturnedRowsDescriptor> rows) {
     return new FamilyDescriptor(id, name, maxVersions, maxAgeMicros, former, List.copyOf(rows));
   }

@@ -68,7 +68,7 @@ record LoadChanges(ClusterState state, Map<Long, StagedLoad> loads) {
   }
 
   private void give(ShardState shard, List<SortedFileRef> files) {
-    if (!shard.isAtRest() || shard.hasEditsInDeadLog()) {
+    if (!shard.isAtRest() || shard.hasEditsInDeadLog(state)) {
       throw new IllegalStateException(shard.id() + " may have edits that are in none of its files");
     }
     ShardContents added = new ShardContents(files, List.of()).clippedTo(shard.range());

@@ -103,14 +103,22 @@ public record ShardContents(
     return new ShardContents(files, all, filesLostThrough);
   }
 
-  /** With the rows of a range deleted from its files. */
+  /** With the rows of a range deleted from its files and bequests. */
   ShardContents clearing(RowKeyRange range) {
     var parts = new ArrayList<SortedFileRef>();
     for (SortedFileRef file : files) {
       file.range().minus(range).forEach(kept -> parts.add(file.withRange(kept)));
       file.range().clippedTo(range).ifPresent(gone -> parts.add(file.withRange(gone).asCleared()));
     }
-    return withFiles(parts);
+    var edits = new ArrayList<UnflushedWalRef>();
+    for (UnflushedWalRef whole : bequests) {
+      whole.range().minus(range).forEach(kept -> edits.add(whole.withRange(kept)));
+      whole
+          .range()
+          .clippedTo(range)
+          .ifPresent(gone -> edits.add(whole.withRange(gone).asCleared()));
+    }
+    return new ShardContents(parts, edits, filesLostThrough);
   }
 
   /** Whether compactions lag far behind cuts. A bulk load's files count only for their cuts. */
@@ -118,14 +126,17 @@ public record ShardContents(
     if (files.size() <= MOST_FRAGMENTS) {
       return false;
     }
-    List<SortedFileRef> live = withoutClearedFiles().files;
+    List<SortedFileRef> live = withoutCleared().files;
     long loaded =
         live.stream().filter(it -> it.loadEpoch() != 0).map(SortedFileRef::path).distinct().count();
     return live.size() - loaded > MOST_FRAGMENTS;
   }
 
-  ShardContents withoutClearedFiles() {
-    return withFiles(files.stream().filter(file -> !file.cleared()).toList());
+  ShardContents withoutCleared() {
+    return new ShardContents(
+        files.stream().filter(file -> !file.cleared()).toList(),
+        bequests.stream().filter(bequest -> !bequest.cleared()).toList(),
+        filesLostThrough);
   }
 
   /** What the child of a split inherits. */
@@ -169,6 +180,7 @@ public record ShardContents(
     for (int i = 0; i < bequests.size(); i++) {
       UnflushedWalRef lower = bequests.get(i);
       if (lower.epoch().equals(upper.epoch())
+          && lower.cleared() == upper.cleared()
           && lower.range().end().equals(upper.range().start())) {
         bequests.set(
             i, lower.withRange(new RowKeyRange(lower.range().start(), upper.range().end())));

@@ -63,9 +63,22 @@ public record ShardState(
     return phase() == Phase.CLOSED && assignment.formerLease().isZero();
   }
 
-  /** Whether some of its edits lie, or may lie, only where a dead server has left them. */
-  public boolean hasEditsInDeadLog() {
-    return phase() == Phase.RECOVERING || !contents.bequests().isEmpty();
+  /**
+   * Whether some of its edits lie, or may lie, only where a dead server has left them. Below
+   * version 10, those that were handed over count too.
+   */
+  public boolean hasEditsInDeadLog(ClusterState state) {
+    return phase() == Phase.RECOVERING
+        || contents.bequests().stream()
+            .anyMatch(it -> !state.handsOverAtAnyClose() || !state.isHandedOver(it));
+  }
+
+  /** The size of the edits that earlier owners have handed over, and that each open carries. */
+  public long handedOverBytes(ClusterState state) {
+    return contents.bequests().stream()
+        .filter(state::isHandedOver)
+        .mapToLong(UnflushedWalRef::bytes)
+        .sum();
   }
 
   /** With a reference to what its owner has logged and not flushed, of about so many bytes. */

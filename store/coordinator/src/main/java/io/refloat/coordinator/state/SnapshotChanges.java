@@ -42,7 +42,7 @@ record SnapshotChanges(ClusterState state) {
     TableState table = state.table(snapshot.head().schema().table());
     for (ShardState shard : state.shardsIn(table, range).toList()) {
       RowKeyRange keys = range.clippedTo(shard.range()).orElseThrow();
-      ShardContents all = shard.contents().withoutClearedFiles().clippedTo(keys);
+      ShardContents all = shard.contents().withoutCleared().clippedTo(keys);
       // An operator's has waited for a flush, so what is unflushed came after it began.
       ShardContents taken = snapshot.head().isForUndo() ? all : all.withoutBequests();
       taken.paths().forEach(state.files()::share);

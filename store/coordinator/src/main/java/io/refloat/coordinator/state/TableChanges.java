@@ -88,7 +88,7 @@ record TableChanges(ClusterState state) {
 
   private TableState clear(TableState table, RowKeyRange range) {
     for (ShardState shard : state.shardsIn(table, range).toList()) {
-      if (!shard.isAtRest() || !shard.contents().bequests().isEmpty()) {
+      if (!shard.isAtRest() || shard.hasEditsInDeadLog(state)) {
         throw new IllegalStateException(
             shard.id() + " may have rows that are in none of its files");
       }
@@ -96,6 +96,7 @@ record TableChanges(ClusterState state) {
       cleared.paths().forEach(state.files()::share);
       cleared.files().forEach(table.files()::share);
       shard.contents().files().forEach(file -> state.release(shard, file));
+      shard.contents().unflushedPaths().forEach(state.files()::release);
       state.update(shard.with(cleared));
     }
     return table;

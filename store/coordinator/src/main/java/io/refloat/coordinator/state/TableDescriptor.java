@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.table.Granularity;
 import java.util.LinkedHashMap;
@@ -80,5 +81,14 @@ public record TableDescriptor(
   TableDescriptor withFamilies(List<FamilyDescriptor> next) {
     return new TableDescriptor(
         table, name, version + 1, next, lastFamilyId, granularity, inherited);
+  }
+
+  /** From version 10, without the returned ranges that have none of these rows. */
+  public TableDescriptor forRows(RowKeyRange range, ClusterVersion active) {
+    if (ClusterVersion.V10.isAfter(active) || range.equals(RowKeyRange.ALL)) {
+      return this;
+    }
+    List<FamilyDescriptor> fewer = families.stream().map(it -> it.forRows(range)).toList();
+    return new TableDescriptor(table, name, version, fewer, lastFamilyId, granularity, inherited);
   }
 }

@@ -8,13 +8,23 @@ import io.refloat.protocol.StorageLayout;
  *
  * @param flushedThrough the shard's files hold every edit of the epoch up to this counter
  * @param bytes a guess at how much an heir must replay, which only guides placement
+ * @param cleared its rows have been deleted, and only the history of their writes still counts
  */
 public record UnflushedWalRef(
     IncarnationId server,
     AssignmentEpoch epoch,
     RowKeyRange range,
     long flushedThrough,
-    long bytes) {
+    long bytes,
+    boolean cleared) {
+  public UnflushedWalRef(
+      IncarnationId server,
+      AssignmentEpoch epoch,
+      RowKeyRange range,
+      long flushedThrough,
+      long bytes) {
+    this(server, epoch, range, flushedThrough, bytes, false);
+  }
 
   /** The path under which {@link FileRefCounts} counts it. */
   public String log() {
@@ -22,6 +32,10 @@ public record UnflushedWalRef(
   }
 
   UnflushedWalRef withRange(RowKeyRange other) {
-    return new UnflushedWalRef(server, epoch, other, flushedThrough, bytes);
+    return new UnflushedWalRef(server, epoch, other, flushedThrough, bytes, cleared);
+  }
+
+  UnflushedWalRef asCleared() {
+    return new UnflushedWalRef(server, epoch, range, flushedThrough, bytes, true);
   }
 }

@@ -54,7 +54,7 @@ class PendingCommandsTest {
                 new TargetState.Open(),
                 1);
     var book = new PendingCommands(new ReportedLoads());
-    LongStream.rangeClosed(1, SHARDS).forEach(id -> book.follow(shard.apply(id), 0));
+    LongStream.rangeClosed(1, SHARDS).forEach(id -> book.follow(shard.apply(id), 0, 0));
 
     List<List<PendingCommand>> batches = book.takeDue();
 

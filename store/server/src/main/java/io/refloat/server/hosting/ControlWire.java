@@ -152,7 +152,8 @@ public final class ControlWire {
         deadLogs.apply(bequest.getDeadIncarnation()),
         new Epoch(bequest.getEpoch()),
         bequest.hasRange() ? decode(bequest.getRange()) : shardRange,
-        bequest.getFlushedThrough());
+        bequest.getFlushedThrough(),
+        bequest.getCleared());
   }
 
   static boolean isEnding(FormerLimitsOrBuilder limits) {

@@ -24,7 +24,7 @@ public final class FlushTracker {
   private final UnflushedWalBytes backlog;
   private final long openedNanos;
   private final boolean hasBequests;
-  private final boolean hasClearedFiles;
+  private final boolean needsEarlyFlush;
   private final List<Wait> waits = new ArrayList<>();
   private final Deque<Report> reports = new ArrayDeque<>();
   private long gatheredNanos;
@@ -48,10 +48,8 @@ public final class FlushTracker {
   }
 
   FlushTracker(ShardAssignment assignment, Environment environment) {
-    // Like a dead log, a cleared file takes up room until the first flush. Any file that
-    // the command has left unlisted may be one.
-    hasClearedFiles = assignment.isUnlisted() || !assignment.cleared().isEmpty();
-    hasBequests = !assignment.bequests().isEmpty() || hasClearedFiles;
+    needsEarlyFlush = assignment.needsEarlyFlush();
+    hasBequests = !assignment.bequests().isEmpty() || needsEarlyFlush;
     this.environment = environment;
     backlog = new UnflushedWalBytes(environment);
     openedNanos = environment.nanos();
@@ -137,9 +135,12 @@ public final class FlushTracker {
     return hasBequests && !written.inheritance() && gatheredNanos - nanos < 0;
   }
 
-  /** Whether it was opened before {@code nanos}, and still keeps the files of deleted rows. */
-  public synchronized boolean hasClearedFilesFromBefore(long nanos) {
-    return hasClearedFiles && hasUnwrittenBequestsFromBefore(nanos);
+  /**
+   * Whether it was opened before {@code nanos}, and has yet to make a first flush that should come
+   * early.
+   */
+  public synchronized boolean owesEarlyFlushFromBefore(long nanos) {
+    return needsEarlyFlush && hasUnwrittenBequestsFromBefore(nanos);
   }
 
   /** How many flushes have written something. */

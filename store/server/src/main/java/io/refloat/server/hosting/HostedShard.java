@@ -2,7 +2,6 @@ package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
 import io.refloat.environment.ClusterInstant;
-import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.shard.Edit;
 import io.refloat.shard.FileChange;
@@ -12,8 +11,8 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -38,9 +37,6 @@ public final class HostedShard {
     CLOSING,
     GONE
   }
-
-  /** A close follows its flush at once, but in a merge the other shard may take longer. */
-  private static final Duration CLOSE_AWAITED = Timeouts.DEFAULT.silence();
 
   private final Supplier<Schema> schema;
   private final HostingContext host;
@@ -278,20 +274,20 @@ public final class HostedShard {
       return CompletableFuture.completedFuture(new CommandOutcome.Failed("the shard is not open"));
     }
     if (lastFlush == null || lastFlush.request() != request) {
-      var copy = new RecentEdits();
-      recentEdits = copy; // first, so that each edit is in the copy or in the flush
+      // First, so that each edit is in the copy or in the flush.
+      replaceRecentEdits(host.recentEdits().newCopy());
       CompletableFuture<CommandOutcome> done =
           ledger.whenRecorded(true).thenApply(_ -> CommandOutcome.DONE);
       done.thenRun(host.flushesObeyed()::incrementAndGet);
-      done.thenRun(() -> host.lifetime().environment().after(CLOSE_AWAITED, () -> forget(copy)));
       lastFlush = new Requested(request, done);
       host.flushWanted().raise();
     }
     return lastFlush.result();
   }
 
-  private synchronized void forget(RecentEdits copy) {
-    recentEdits = copy.equals(recentEdits) ? null : recentEdits;
+  private synchronized void replaceRecentEdits(@Nullable RecentEdits next) {
+    Optional.ofNullable(recentEdits).ifPresent(RecentEdits::drop);
+    recentEdits = next;
   }
 
   synchronized CompletableFuture<CommandOutcome> requestCompaction(long request) {
@@ -386,6 +382,7 @@ public final class HostedShard {
       phase = Phase.GONE;
       shard = loaded;
       loaded = null;
+      replaceRecentEdits(null);
       requested =
           Stream.concat(Stream.ofNullable(lastFlush), Stream.ofNullable(lastCompaction)).toList();
     }
@@ -480,6 +477,8 @@ public final class HostedShard {
     private void answered(FlushTracker.Report report, boolean isRecorded) {
       if (isRecorded) {
         ledger.recorded(report);
+        Optional.ofNullable(recentEdits)
+            .ifPresent(it -> it.forgetThrough(report.change().getFlushedThrough()));
       } else if (phase != Phase.GONE) {
         host.lifetime().end("the coordinator has ended " + epoch() + ", which it still served");
       }

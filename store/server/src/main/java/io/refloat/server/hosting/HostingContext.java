@@ -20,9 +20,14 @@ public record HostingContext(
     FileReports reports,
     Signal flushWanted,
     AtomicLong flushesObeyed,
-    AtomicLong filesBegun) {
+    AtomicLong filesBegun,
+    RecentEditsPool recentEdits) {
   public HostingContext(
-      Lifetime lifetime, ServerClock clock, WriteAheadLog log, FileReports reports) {
+      Lifetime lifetime,
+      ServerClock clock,
+      WriteAheadLog log,
+      FileReports reports,
+      long memtableBytes) {
     this(
         lifetime,
         clock,
@@ -30,6 +35,7 @@ public record HostingContext(
         reports,
         new Signal(lifetime.environment()),
         new AtomicLong(),
-        new AtomicLong());
+        new AtomicLong(),
+        new RecentEditsPool(memtableBytes));
   }
 }

@@ -5,8 +5,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.protocol.Limits;
 import io.refloat.shard.Edit;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 
 /**
@@ -14,18 +14,34 @@ import java.util.Optional;
  * follows, they can be handed over, and no last file need be written. For any thread.
  */
 final class RecentEdits {
-  private final List<byte[]> edits = new ArrayList<>();
+  private static final int HEAP_BESIDE_AN_EDIT = 32;
+
+  private final RecentEditsPool pool;
+  private final Deque<byte[]> edits = new ArrayDeque<>();
   private long lastCounter;
   private long bytes;
+  private volatile boolean isDropped;
 
-  synchronized void add(Edit edit) {
-    bytes += edit.bytes().length;
-    lastCounter = edit.counter();
-    if (bytes <= Limits.MAX_HANDOVER_BYTES) {
-      edits.add(edit.bytes());
-    } else {
-      edits.clear();
+  RecentEdits(RecentEditsPool pool) {
+    this.pool = pool;
+  }
+
+  void add(Edit edit) {
+    if (!isDropped) {
+      append(edit);
+      pool.shrink();
     }
+  }
+
+  private synchronized void append(Edit edit) {
+    if (isDropped || bytes + edit.bytes().length > Limits.MAX_HANDOVER_BYTES) {
+      drop();
+      return;
+    }
+    edits.add(edit.bytes());
+    lastCounter = edit.counter();
+    bytes += edit.bytes().length;
+    pool.count(edit.bytes().length + HEAP_BESIDE_AN_EDIT);
   }
 
   /** The edits after one counter and up to another, if there are some and all are here. */
@@ -34,8 +50,21 @@ final class RecentEdits {
     if (through != lastCounter || count < 1 || count > edits.size()) {
       return Optional.empty();
     }
-    List<byte[]> wanted = edits.subList(edits.size() - (int) count, edits.size());
-    return Optional.of(
-        UnsafeByteOperations.unsafeWrap(Bytes.concat(wanted.toArray(byte[][]::new))));
+    byte[][] wanted = edits.stream().skip(edits.size() - count).toArray(byte[][]::new);
+    return Optional.of(UnsafeByteOperations.unsafeWrap(Bytes.concat(wanted)));
+  }
+
+  synchronized void forgetThrough(long counter) {
+    while (!edits.isEmpty() && lastCounter - edits.size() < counter) {
+      int length = edits.remove().length;
+      bytes -= length;
+      pool.count(-length - HEAP_BESIDE_AN_EDIT);
+    }
+  }
+
+  synchronized void drop() {
+    isDropped = true;
+    forgetThrough(lastCounter);
+    pool.remove(this);
   }
 }

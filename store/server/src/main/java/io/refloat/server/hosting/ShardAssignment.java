@@ -59,4 +59,15 @@ record ShardAssignment(
         serveFromNanos,
         isUnlisted);
   }
+
+  /**
+   * Until the first flush, what has been cleared takes up room, and edits from before a load keep
+   * its files from being compacted. Either may be so if the files are unlisted.
+   */
+  boolean needsEarlyFlush() {
+    long lastLoad = files.stream().mapToLong(FileRef::loadEpoch).max().orElse(0);
+    return isUnlisted
+        || !cleared.isEmpty()
+        || bequests.stream().anyMatch(it -> it.cleared() || it.epoch().value() < lastLoad);
+  }
 }

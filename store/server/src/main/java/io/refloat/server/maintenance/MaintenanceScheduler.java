@@ -322,7 +322,7 @@ public final class MaintenanceScheduler {
                     || sight
                         .hosted()
                         .ledger()
-                        .hasClearedFilesFromBefore(now - BEQUESTS_WAIT.toNanos())
+                        .owesEarlyFlushFromBefore(now - BEQUESTS_WAIT.toNanos())
                     || isOld(sight, now, space, busy))
         .sorted(comparingLong(ShardSample::pinsLogOffset))
         .forEach(sight -> add(sight, FLUSHES, due));

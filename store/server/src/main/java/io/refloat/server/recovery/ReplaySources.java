@@ -70,7 +70,8 @@ public final class ReplaySources {
               tail.bufferBytes(),
               contents::again,
               bequest.log().hasHoles(),
-              gatheringOf(bequest).lostRuns()));
+              gatheringOf(bequest).lostRuns(),
+              bequest.cleared()));
       bytes += tail.bytes();
       edits += tail.edits();
     }

@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
  * @param hasHoles an operator has given up some of its edits, so gaps are no error. The tail may
  *     then have edits that come before a run
  * @param lostRuns what is left of the files of runs that were given up, which many epochs share
+ * @param cleared its rows have been deleted, and only their write history counts
  */
 public record ReplaySource(
     Epoch epoch,
@@ -33,7 +34,8 @@ public record ReplaySource(
     long bufferBytes,
     IntFunction<ByteBuffer> tailAgain,
     boolean hasHoles,
-    Map<StoragePath, List<FileRemains>> lostRuns) {
+    Map<StoragePath, List<FileRemains>> lostRuns,
+    boolean cleared) {
   /** One that has lost nothing, and whose tail can be read only once. */
   public ReplaySource(
       Epoch epoch,
@@ -53,6 +55,7 @@ public record ReplaySource(
           throw new UnsupportedOperationException();
         },
         false,
-        Map.of());
+        Map.of(),
+        false);
   }
 }

@@ -321,7 +321,7 @@ class BulkLoadTest extends SnapshotTestCase {
         });
   }
 
-  private static BulkLoad begin(Session session, String table) {
+  static BulkLoad begin(Session session, String table) {
     return session.cluster().client.beginBulkLoad(table);
   }
 }

@@ -13,6 +13,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
+import io.refloat.knownbug.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -162,11 +163,12 @@ class ChangedLimitsTest extends SnapshotTestCase {
                   .toList();
           List<Family> raised = families.stream().map(it -> it.withMaxVersions(2)).toList();
           session.run(OperationRequest.alterTable("wide", raised, List.of()));
-          List<String> kept = undos.stream().limit(3).map(session::runUndoably).toList();
+          undos.stream().limit(3).forEach(session::run);
+          session.run(OperationRequest.createSnapshot("wide", "whole"));
 
           session.assertRefused(undos.getLast(), Code.INVALID, "no room");
 
-          kept.forEach(it -> session.run(OperationRequest.deleteSnapshot(it)));
+          session.run(OperationRequest.deleteSnapshot("whole"));
           session.run(undos.getLast());
         });
   }
@@ -180,5 +182,41 @@ class ChangedLimitsTest extends SnapshotTestCase {
 
   private static OperationRequest alter(Family family) {
     return OperationRequest.alterTable("t", List.of(family), List.of());
+  }
+
+  @Test
+  void theSnapshotsOfEarlierUndosLeaveRoomForFurtherOnes() {
+    undoPastARaisedLimit(10, 4_000, 20);
+  }
+
+  @Test
+  @KnownBug(id = "BR1", failsWith = "ranges have returned past one already")
+  void anyNumberOfRangesReturnPastARaisedLimit() {
+    undoPastARaisedLimit(1, 1, 101);
+  }
+
+  private static void undoPastARaisedLimit(int familyCount, int keyBytes, int ranges) {
+    run(
+        session -> {
+          List<Family> families =
+              IntStream.range(0, familyCount).mapToObj(i -> Family.named("f" + i)).toList();
+          session.run(OperationRequest.createTable("wide", families, List.of()));
+          List<String> keys =
+              IntStream.range(0, ranges).mapToObj(i -> i + "x".repeat(keyBytes)).toList();
+          keys.forEach(key -> session.table("wide").write(RowChange.of(key).put("f0", "q", "v")));
+          List<String> undos =
+              keys.stream()
+                  .map(
+                      it ->
+                          session.runUndoably(
+                              OperationRequest.deletePrefix("wide", copyFromUtf8(it))))
+                  .toList();
+          List<Family> raised = families.stream().map(it -> it.withMaxVersions(2)).toList();
+          session.run(OperationRequest.alterTable("wide", raised, List.of()));
+
+          undos.forEach(it -> session.run(OperationRequest.restoreSnapshot(it)));
+
+          assertThat(session.rows("wide")).hasSameSizeAs(keys);
+        });
   }
 }

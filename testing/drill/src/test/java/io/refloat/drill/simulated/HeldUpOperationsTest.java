@@ -18,7 +18,6 @@ import io.refloat.client.RowChange;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
 import io.refloat.coordinator.balancing.BalancerSettings;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -167,7 +166,6 @@ class HeldUpOperationsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "RV4", failsWith = "[the longest wait]")
   void aTruncationOfManyBusyShardsPausesThemOnlyBriefly() {
     PlainCluster.run(
         cluster -> {

@@ -10,7 +10,6 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
@@ -35,7 +34,7 @@ class LostLogTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "PLAIN", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(names = "PURGING")
   void theShardsOfAMissingLogStayOfflineAndTheirTableCanBeDropped(Drop drop) {
     afterLosing(MemoryStorage::delete, drop);
   }
@@ -47,9 +46,30 @@ class LostLogTest {
   }
 
   @Test
-  @KnownBug(id = "CH1", failsWith = "the drop ends")
   void aPlainDropOfSuchATableDoesNotWaitADay() {
     afterLosing(MemoryStorage::delete, Drop.PLAIN);
+  }
+
+  @Test
+  void aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
+          ServerLocation owner = cluster.ownerOf("t");
+          cluster.serverFaults = Faults.on(Faults.Call.COMMIT_FILE, "", new Faults.Fate.Refuse());
+          Admin admin = cluster.client.admin();
+          long id = admin.submit(OperationRequest.dropTable("t"));
+          cluster.await("it commits", () -> admin.operation(id).getCommitted());
+          cluster.kill(owner.getName());
+          cluster.storage.delete(new StoragePath(StorageLayout.serverLog(owner.getIncarnation())));
+          cluster.sleep(Duration.ofSeconds(30));
+          assertThat(Admin.hasEnded(admin.operation(id))).isFalse();
+
+          cluster.simulation.skip(Duration.ofHours(25));
+          cluster.await(
+              "the drop ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
+          cluster.await("the recovery ends", () -> cluster.status().getRunningOperations() == 0);
+        });
   }
 
   @Test
@@ -93,10 +113,18 @@ class LostLogTest {
           loss.accept(
               cluster.storage, new StoragePath(StorageLayout.serverLog(owner.getIncarnation())));
 
-          assertThatThrownBy(() -> table.get("row")).isInstanceOf(RefloatException.class);
-          assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
           Admin admin = cluster.client.admin();
           OperationRequest plain = OperationRequest.dropTable("t");
+          assertThatThrownBy(() -> table.get("row")).isInstanceOf(RefloatException.class);
+          assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
+          if (drop == Drop.PLAIN) {
+            long first = admin.submit(plain);
+            cluster.await("the first drop ends", () -> Admin.hasEnded(admin.operation(first)));
+            assertThat(admin.operation(first).toString()).contains("which is lost");
+            assertThat(admin.tables()).hasSize(1);
+            String log = StorageLayout.serverLog(owner.getIncarnation());
+            admin.run(OperationRequest.abandonLost(List.of(log)));
+          }
           long id = admin.submit(drop == Drop.PURGING ? plain.purging() : plain);
           if (drop == Drop.PLAIN_AND_A_DAY_PASSES) {
             cluster.await("it commits", () -> admin.operation(id).getCommitted());

@@ -28,6 +28,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Truncates and range deletes, with real servers in virtual time. */
 class RangeDeleteTest extends SnapshotTestCase {
@@ -106,8 +108,9 @@ class RangeDeleteTest extends SnapshotTestCase {
         });
   }
 
-  @Test
-  void aRetryOfAWriteThatWasDeletedDoesNotBringItBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryOfAWriteThatWasDeletedDoesNotBringItBack(boolean isHandedOver) {
     run(
         it -> {
           Simulation simulation = it.cluster().simulation;
@@ -121,6 +124,11 @@ class RangeDeleteTest extends SnapshotTestCase {
                   .table("t");
           deaf.write(RowChange.of("3").put("f", "q", "v"));
           it.cluster().liveServers().forEach(server -> simulation.links().cut(server, "deaf"));
+          if (isHandedOver) {
+            it.delayFiles(Duration.ofSeconds(2));
+            it.admin().submit(truncateTable("t").purging());
+            it.cluster().sleep(Duration.ofMillis(100));
+          }
           CompletableFuture<WriteResult> write =
               deaf.writeAsync(RowChange.of("2").put("f", "q", "v"));
           it.cluster().await("it is applied", () -> it.rows("t").contains("2"));

@@ -1,0 +1,141 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.client.OperationRequest.cloneTable;
+import static io.refloat.client.OperationRequest.compactTable;
+import static io.refloat.client.OperationRequest.createSnapshot;
+import static io.refloat.client.OperationRequest.deleteRange;
+import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.evenHexSplits;
+import static io.refloat.client.OperationRequest.flushTable;
+import static io.refloat.client.OperationRequest.restoreSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Admin;
+import io.refloat.client.BulkLoad;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.drill.stage.Session;
+import io.refloat.knownbug.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Operations that close shards which have taken writes since their flush. */
+class BusyShardsTest extends SnapshotTestCase {
+  private static final ByteString Q = copyFromUtf8("q");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"range delete", "restore", "load"})
+  void manyShardsPauseOnlyBriefly(String kind) {
+    assertBriefPause(kind, "v");
+  }
+
+  @Test
+  @KnownBug(id = "RV4", failsWith = "[the longest wait]")
+  void soDoThoseWithTooMuchToHandOver() {
+    assertBriefPause("range delete", "v".repeat(20_000));
+  }
+
+  private static void assertBriefPause(String kind, String value) {
+    run(
+        it -> {
+          Table table = it.cluster().create("many", 300);
+          it.run(createSnapshot("many", "s"));
+          List<RowChange> toEachShard =
+              evenHexSplits(300).stream()
+                  .map(key -> RowChange.of(key).put("f", "q", value))
+                  .toList();
+          it.delayFiles(Duration.ofSeconds(2));
+          table.writeAll(toEachShard);
+          var ended =
+              inBackground(
+                  it,
+                  () -> {
+                    switch (kind) {
+                      case "range delete" ->
+                          it.run(deleteRange("many", copyFromUtf8("01"), copyFromUtf8("fe")));
+                      case "restore" -> it.run(restoreSnapshot("s"));
+                      default -> load(it, "many", "0", "ff");
+                    }
+                  });
+          while (!ended.isDone()) {
+            Duration began = it.cluster().simulation.elapsed();
+            table.writeAll(toEachShard);
+            assertThat(it.cluster().simulation.elapsed().minus(began))
+                .as("the longest wait")
+                .isLessThan(Duration.ofSeconds(2));
+            it.cluster().sleep(Duration.ofSeconds(1));
+          }
+          ended.join();
+        });
+  }
+
+  @Test
+  void theLastEditsGoWithTheirRangeAndReturnWithIt() {
+    run(
+        it -> {
+          it.delayFiles(Duration.ofSeconds(2));
+          long id = it.admin().submit(deleteRange("t", copyFromUtf8("4"), copyFromUtf8("6")));
+          it.cluster().sleep(Duration.ofSeconds(1));
+          List.of("2", "5", "6").forEach(row -> it.put("t", row));
+          it.table("t").write(RowChange.of("4").deleteRow());
+          it.cluster().await("the delete ends", () -> Admin.hasEnded(it.admin().operation(id)));
+          assertThat(it.files()).as("only the first flush has written one").hasSize(1);
+          assertThat(it.rows("t")).containsExactly("1", "2", "6", "7", "9", "c");
+          it.cluster().restartAll(it.cluster().storage);
+          assertThat(it.rows("t")).containsExactly("1", "2", "6", "7", "9", "c");
+          assertThat(it.admin().check().getViolationsList()).isEmpty();
+
+          String kept = it.admin().undoOf(id).orElseThrow().getName();
+          it.run(compactTable("t"));
+          it.run(cloneTable(kept, "u"));
+          assertThat(it.rows("u")).containsExactly("5");
+          it.run(restoreSnapshot(kept));
+          assertThat(it.rows("t")).containsExactly("1", "2", "5", "6", "7", "9", "c");
+          it.run(compactTable("t"));
+          assertThat(it.rows("t")).containsExactly("1", "2", "5", "6", "7", "9", "c");
+        });
+  }
+
+  @Test
+  void theLastEditsComeBeforeALoad() {
+    run(
+        it -> {
+          it.delayFiles(Duration.ofSeconds(2));
+          var ended = inBackground(it, () -> load(it, "t", "1", "2", "3"));
+          it.cluster().sleep(Duration.ofSeconds(3));
+          it.table("t").write(RowChange.of("1").deleteRow());
+          it.table("t").write(RowChange.of("2").put("f", Q, 5_000, copyFromUtf8("earlier")));
+          it.table("t").write(RowChange.of("4").deleteRow());
+          ended.join();
+          assertThat(it.files()).as("the load's and the first flush's").hasSize(2);
+          it.table("t").write(RowChange.of("3").deleteRow());
+          for (var next : List.of(flushTable("t"), compactTable("t"), dropTable("t"))) {
+            assertThat(it.rows("t")).containsExactly("1", "2", "7", "9", "c");
+            assertThat(it.table("t").get("2").orElseThrow().cells())
+                .extracting(cell -> cell.value().toStringUtf8())
+                .containsExactly("loaded");
+            it.run(next);
+          }
+        });
+  }
+
+  private static void load(Session session, String table, String... rows) {
+    try (BulkLoad load = BulkLoadTest.begin(session, table)) {
+      for (String row : rows) {
+        load.put(copyFromUtf8(row), "f", Q, 5_000, copyFromUtf8("loaded"));
+      }
+      load.commit();
+    }
+  }
+
+  private static CompletableFuture<Void> inBackground(Session session, Runnable work) {
+    return CompletableFuture.runAsync(
+        work, task -> session.cluster().simulation.driver().start("operator", task));
+  }
+}
