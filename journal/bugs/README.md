@@ -12,6 +12,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
+| BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |

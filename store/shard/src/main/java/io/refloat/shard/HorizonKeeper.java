@@ -14,6 +14,7 @@ import io.refloat.shard.expiry.WriterLags;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.WriterLag;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs a shard's {@linkplain Horizon horizons}, so that a cell which was once hidden for its age
@@ -118,12 +120,19 @@ final class HorizonKeeper {
     return expiry();
   }
 
-  /** For the rest of a row, as its first piece saw it. */
-  Expiry expiryAsOf(Sequence firstPiece, long firstMicros) {
+  /**
+   * For the rest of a row, as its first piece saw it.
+   *
+   * @param kept the horizons of that piece, if they were kept. Under a lag they are soon replaced
+   */
+  Expiry expiryAsOf(Sequence firstPiece, long firstMicros, @Nullable Horizons kept) {
+    Schema present = schema.get();
     return new Expiry(
-        schema.get(),
+        present,
         new ClusterInstant(firstMicros, host.now().steps()),
-        horizons().only(it -> !firstPiece.isBefore(it.loggedAt())));
+        kept != null && present.hasLags()
+            ? kept
+            : horizons().only(it -> !firstPiece.isBefore(it.loggedAt())));
   }
 
   /**
@@ -260,11 +269,14 @@ final class HorizonKeeper {
     }
   }
 
-  /** Whether a lag holds the family's limit back, and the other rows are due a horizon. */
+  /**
+   * Whether a lag holds the family's limit back, and the other rows are due a horizon. After a
+   * raised limit, that lies below the last.
+   */
   private boolean isHeldUp(FamilySpec family, ClusterInstant time) {
     long due = family.oldestKeptWithoutLags(time);
     return due > family.oldestKept(time)
-        && due > besideLags.getOrDefault(family.id(), 0L) + LAG_SLACK_MICROS;
+        && Math.abs(due - besideLags.getOrDefault(family.id(), 0L)) > LAG_SLACK_MICROS;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
+import io.refloat.shard.expiry.Horizons;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,9 +35,10 @@ public final class PinnedMemtables {
    */
   record FirstPiece(ReadPath shard, long counter, long micros) {}
 
-  private record Kept(ReadView sources, int readers, long sinceNanos, long usedNanos) {
+  private record Kept(
+      ReadView sources, Horizons horizons, int readers, long sinceNanos, long usedNanos) {
     Kept usedBy(int others, long nanos) {
-      return new Kept(sources, others, sinceNanos, nanos);
+      return new Kept(sources, horizons, others, sinceNanos, nanos);
     }
 
     void letGo() {
@@ -91,13 +93,13 @@ public final class PinnedMemtables {
    * {@code sources} must show exactly the edits up to the piece's counter. They are not kept if
    * some of their files have been replaced already, since somebody may be waiting for those.
    */
-  synchronized void keep(FirstPiece piece, ReadView sources) {
+  synchronized void keep(FirstPiece piece, ReadView sources, Horizons horizons) {
     Kept before = kept.get(piece);
     long now = environment.nanos();
     if (before != null) {
       kept.putLast(piece, before.usedBy(before.readers() + 1, now));
     } else if (hasPresentFiles(piece, sources) && sources.readers().enter()) {
-      kept.putLast(piece, new Kept(sources, 1, now, now));
+      kept.putLast(piece, new Kept(sources, horizons, 1, now, now));
     }
     if (kept.size() > MOST_KEPT) {
       kept.pollFirstEntry().getValue().letGo();
@@ -132,6 +134,11 @@ public final class PinnedMemtables {
     }
     kept.putLast(piece, found.usedBy(found.readers(), environment.nanos()));
     return found.sources();
+  }
+
+  synchronized @Nullable Horizons horizonsAt(FirstPiece piece) {
+    Kept found = kept.get(piece);
+    return found == null ? null : found.horizons();
   }
 
   /** One of those who read as of {@code piece} has had its last. */

@@ -7,6 +7,7 @@ import io.refloat.shard.PinnedMemtables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.WastedReads;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.BlockBatch;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
@@ -83,14 +84,19 @@ final class ReadPath {
   }
 
   /** Keeps a view, as far as there is room, for the further pieces of a row that it has cut. */
-  void keep(View view, long micros) {
-    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources());
+  void keep(View view, long micros, Horizons horizons) {
+    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources(), horizons);
   }
 
   /** Null if it has been let go. */
   @Nullable View enterKept(long counter, long micros) {
     ReadView kept = heldTables.keptAt(new FirstPiece(this, counter, micros));
     return kept != null && kept.readers().enter() ? new View(kept, counter) : null;
+  }
+
+  /** Null if they have been let go. */
+  @Nullable Horizons keptHorizons(long counter, long micros) {
+    return heldTables.horizonsAt(new FirstPiece(this, counter, micros));
   }
 
   void finishKept(long counter, long micros) {

@@ -182,14 +182,22 @@ record ReadSet(
   record Early(
       ReadSet read, Selection selection, boolean mayHaveMore, Set<String> familiesWithMore) {
     /** What would be read now, or null if only a new read can tell. */
-    @Nullable ReadSet at(Expiry present) {
+    @Nullable ReadSet at(Expiry present, byte[] row) {
       if (!present.differsOnlyInTime(read.expiry())) {
         return null;
       }
+      Predicate<ResultCell> spared =
+          it ->
+              !present.hidesByHorizonSince(
+                  read.expiry(),
+                  row,
+                  present.schema().named(it.column().family()).id(),
+                  it.timestampMicros());
       Predicate<ResultCell> kept =
           it ->
-              !present.hidesByTime(
-                  present.schema().named(it.column().family()), it.timestampMicros());
+              spared.test(it)
+                  && !present.hidesByTime(
+                      present.schema().named(it.column().family()), it.timestampMicros());
       FirstCells selected =
           FirstCells.of(read.selected().stream().filter(kept).toList(), selection);
       return (mayHaveMore && !selected.full())
@@ -199,7 +207,7 @@ record ReadSet(
               present,
               read.newest().stream().filter(kept).toList(),
               selected.cells(),
-              read.picked(),
+              read.picked().stream().filter(spared).toList(),
               read.rowFloor());
     }
   }

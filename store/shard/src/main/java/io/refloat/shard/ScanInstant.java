@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.expiry.Expiry;
+import io.refloat.shard.expiry.Horizons;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.Page;
@@ -72,7 +73,7 @@ final class ScanInstant {
    */
   void keepForTheRest(ReadPath.View view, Page page) {
     if (page.cut() != null && (isFirst || (firstPiece == null && page.cut().isWithinColumn()))) {
-      contents.keep(view, page.cut().micros());
+      contents.keep(view, page.cut().micros(), expiry().ahead());
     } else if (readsKept && page.cut() == null) {
       contents.finishKept(counter, firstMicros);
     }
@@ -88,8 +89,9 @@ final class ScanInstant {
 
   /** Made once the read has chosen its edits, so that none was written under a later schema. */
   ReadPlan plan(HorizonKeeper horizons) {
+    Horizons kept = readsKept ? contents.keptHorizons(counter, firstMicros) : null;
     Expiry used =
-        firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros);
+        firstPiece == null ? point.expiry() : horizons.expiryAsOf(firstPiece, firstMicros, kept);
     expiry = used;
     var plan = new ReadPlan(selection, used);
     altered = firstPiece != null && plan.fingerprint() != firstSchema;

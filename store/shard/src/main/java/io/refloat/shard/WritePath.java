@@ -181,7 +181,7 @@ final class WritePath {
           reader.readEarly(change, horizons.expiry(), leadToSearch(change), lookAheadBytes, scope);
       horizons.cover(early.read().expiry());
       return (expiry, lead) -> {
-        ReadSet present = early.at(expiry);
+        ReadSet present = early.at(expiry, change.row());
         if (present == null || (lead != null && present.rowFloor() == ReadSet.NOT_SEARCHED)) {
           throw ReadScope.wouldWait();
         }

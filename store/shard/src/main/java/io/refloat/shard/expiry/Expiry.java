@@ -17,7 +17,10 @@ public final class Expiry {
   private final Schema schema;
   private final ClusterInstant now;
 
-  /** Those that hide more than the time does, which is none unless it has gone back. */
+  /**
+   * Those that hide more than the time does, which is none unless it has gone back or waits for a
+   * lag.
+   */
   private final Horizons ahead;
 
   private @Nullable Map<Integer, Long> highestHidden;
@@ -42,6 +45,10 @@ public final class Expiry {
     return now;
   }
 
+  public Horizons ahead() {
+    return ahead;
+  }
+
   /** Whether the time hides a put. It then hides the rest of the column too. */
   public boolean hidesByTime(FamilySpec family, long timestamp) {
     if (timestamp >= family.oldestKept(now)) {
@@ -57,6 +64,24 @@ public final class Expiry {
     boolean hides = ahead.hide(put);
     hidByHorizon |= hides;
     return hides;
+  }
+
+  /**
+   * Whether a put that an earlier request saw is hidden by a horizon that was logged since. The put
+   * is older than any of those, so its sequence is not needed.
+   */
+  public boolean hidesByHorizonSince(Expiry earlier, byte[] row, int family, long timestamp) {
+    for (Horizon it : ahead.all()) {
+      if (it.family() == family
+          && timestamp < it.oldestKeptMicros()
+          && it.rows().contains(row)
+          && it.oldestKeptMicros() > earlier.oldestKeptIn(family)
+          && !earlier.ahead.all().contains(it)) {
+        hidByHorizon = true;
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasHiddenAny() {
@@ -83,9 +108,12 @@ public final class Expiry {
     return family == null ? 0 : family.oldestKept(now);
   }
 
-  /** Whether the two hide the same cells, but for those that the time hides. */
+  /**
+   * Whether the two hide the same cells, but for those that the time hides, or the horizons that
+   * stand in for it beside a lag.
+   */
   public boolean differsOnlyInTime(Expiry earlier) {
-    return schema.equals(earlier.schema) && ahead.equals(earlier.ahead);
+    return schema.equals(earlier.schema) && (ahead.equals(earlier.ahead) || schema.hasLags());
   }
 
   /**

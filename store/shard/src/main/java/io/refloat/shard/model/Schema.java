@@ -78,6 +78,11 @@ public final class Schema {
     return limitsAge;
   }
 
+  /** Whether a limit on age may be waiting for a slow writer. */
+  public boolean hasLags() {
+    return families().stream().anyMatch(it -> !it.lags().isEmpty());
+  }
+
   /** Whether the table's granularity is the millisecond, and not the microsecond. */
   public boolean hasWholeMillis() {
     return wholeMillis;
