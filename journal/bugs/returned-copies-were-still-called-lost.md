@@ -17,5 +17,6 @@ We did not stop counting prompt refusals. A slow node takes turns with those tha
 
 **Tests.** `FalseLossTest.copiesThatReturnEndALossSoonThoughRepairsCallsWereLost` failed before in both of its cases: a call that is lost before the return, and one that is lost just after it.
 With only this change on `1a7850c4`, seed 732010 has the same faults at the same times up to the return, and passes.
+Seeds 720009 and 720127 failed at `2e3b458a` after the same two faults, with segments that were counted as unreadable. Both pass in the same way with only this change.
 
 **Cost.** A node that restarts again and again keeps the tries for its segments short. A slow fetch goes on at its target meanwhile. Where no node returns, a call that is lost after many failures still costs two minutes.
