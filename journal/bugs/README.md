@@ -441,3 +441,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
+| CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
+| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |

@@ -1,6 +1,6 @@
 # Undos past a raised limit filled the coordinator's heap
 
-Id: BR1. Status: fixed in part.
+Id: BR1, BL1. Status: fixed in part.
 
 Found by: an independent test of the fixes at `67a9cd19`.
 
@@ -13,6 +13,8 @@ Found by: an independent test of the fixes at `67a9cd19`.
 To store each range once for all families and snapshots would allow more undos. That changes the formats, and was not tried.
 
 **The square is gone.** From version 10, the snapshot of a range keeps only the returned ranges that overlap it, so the state grows in step with the undos. `ChangedLimitsTest.theSnapshotsOfEarlierUndosLeaveRoomForFurtherOnes` was seen to fail.
+
+An independent test of that change found that every later undo then took one of the 100 places (BL1), since the table's whole list was compared with the snapshot's shortened one. Both are now cut to the range first. `laterUndosThatCrossNoChangeOfLimitsAreNotCounted` was seen to fail.
 
 **What is left.** A family still takes at most 100 ranges, since a read looks at each for every column. To lift that, ranges would have to be retired once their files are rewritten, which the coordinator cannot tell. `anyNumberOfRangesReturnPastARaisedLimit` is expected to fail.
 

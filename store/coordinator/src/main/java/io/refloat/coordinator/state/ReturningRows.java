@@ -116,7 +116,8 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
   }
 
   private Optional<FamilyDescriptor> differingBefore(FamilyDescriptor now) {
-    return before(now).filter(then -> !now.hasHistoryOf(then));
+    RowKeyRange rows = snapshot.head().range();
+    return before(now).filter(then -> !now.forRows(rows).hasHistoryOf(then.forRows(rows)));
   }
 
   private Optional<FamilyDescriptor> before(FamilyDescriptor now) {

@@ -1,5 +1,7 @@
 package io.refloat.server.hosting;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
@@ -8,6 +10,7 @@ import io.refloat.environment.RetryPatience;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.OpenSources;
+import io.refloat.protocol.control.ClosedEpoch;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.ListShardFilesReply;
 import io.refloat.protocol.control.ListShardFilesRequest;
@@ -59,7 +62,7 @@ public final class FileReports {
   private final Signal work;
   private final BooleanSupplier mayRepeatCommands;
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
-  private final Queue<Recorded<?>> recent = new ConcurrentLinkedQueue<>();
+  private final Queue<Recorded> recent = new ConcurrentLinkedQueue<>();
 
   public FileReports(
       long incarnation,
@@ -105,25 +108,32 @@ public final class FileReports {
 
   /** Keeps opens that a generation has ordered, for its successor. Never blocks. */
   void opened(List<ShardCommand> opens, long generation) {
-    keepForSuccessor(
-        generation,
-        request ->
-            opens.forEach(
-                it ->
-                    request
-                        .addOpenedBuilder()
-                        .setShardId(it.getShardId())
-                        .setEpoch(it.getEpoch())
-                        .setTableId(it.getOpen().getTableId())
-                        .setRange(it.getOpen().getRange())
-                        .setSources(OpenSources.fingerprint(it.getOpen()))));
+    if (mayRepeatCommands.getAsBoolean()) {
+      keep(new Repeat.Call<>(timeout -> record(requestOf(opens), timeout)), List.of(), generation);
+    }
+  }
+
+  private static RecordFilesRequest.Builder requestOf(List<ShardCommand> opens) {
+    var request = RecordFilesRequest.newBuilder();
+    for (ShardCommand it : opens) {
+      request
+          .addOpenedBuilder()
+          .setShardId(it.getShardId())
+          .setEpoch(it.getEpoch())
+          .setTableId(it.getOpen().getTableId())
+          .setRange(it.getOpen().getRange())
+          .setSources(OpenSources.fingerprint(it.getOpen()));
+    }
+    return request;
   }
 
   /** The same for a close, once all of its epoch's edits are recorded. */
   void closed(ShardCommand close, long generation) {
-    keepForSuccessor(
-        generation,
-        it -> it.addClosedBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch()));
+    if (mayRepeatCommands.getAsBoolean()) {
+      var closed =
+          ClosedEpoch.newBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch());
+      keep(new Repeat.Close(closed.build()), List.of(), generation);
+    }
   }
 
   /** Whether that generation has yet to hear again what an earlier one recorded of the epoch. */
@@ -132,23 +142,17 @@ public final class FileReports {
         .anyMatch(it -> it.generation().get() < generation && it.epochs().contains(epoch));
   }
 
-  private void keepForSuccessor(long generation, Consumer<RecordFilesRequest.Builder> news) {
-    if (mayRepeatCommands.getAsBoolean()) {
-      Function<Duration, CompletableFuture<RecordFilesReply>> call =
-          timeout -> {
-            var request = RecordFilesRequest.newBuilder().setIncarnation(incarnation);
-            news.accept(request);
-            return coordinator.call(
-                MembershipGrpc.getRecordFilesMethod(), request.build(), timeout);
-          };
-      keep(call, List.of(), generation);
-    }
+  private CompletableFuture<RecordFilesReply> record(
+      RecordFilesRequest.Builder request, Duration timeout) {
+    return coordinator.call(
+        MembershipGrpc.getRecordFilesMethod(),
+        request.setIncarnation(incarnation).build(),
+        timeout);
   }
 
-  private <R> void keep(
-      Function<Duration, CompletableFuture<R>> call, List<Long> epochs, long generation) {
+  private void keep(Repeat repeat, List<Long> epochs, long generation) {
     recent.add(
-        new Recorded<>(call, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
+        new Recorded(repeat, epochs, lifetime.environment().nanos(), new AtomicLong(generation)));
   }
 
   /** The coordinator has outlived what it recorded before then, so storage knows of that too. */
@@ -208,7 +212,7 @@ public final class FileReports {
       long generation = repeatToSuccessor();
       try {
         R reply = callUntilAnswered(call);
-        keep(call, epochs, generation);
+        keep(new Repeat.Call<>(call), epochs, generation);
         return reply;
       } catch (ExecutionException e) {
         if (generation == coordinator.generation()) {
@@ -222,15 +226,29 @@ public final class FileReports {
   /** Returns the generation that has now heard every earlier report. */
   private long repeatToSuccessor() throws InterruptedException {
     long generation = coordinator.generation();
-    for (Recorded<?> report : recent) {
-      if (report.generation().get() < generation) {
-        try {
-          callUntilAnswered(report.call());
-        } catch (ExecutionException e) {
-          log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
-        }
-        report.generation().set(generation);
+    PeekingIterator<Recorded> owed =
+        Iterators.peekingIterator(
+            Iterators.filter(recent.iterator(), it -> it.generation().get() < generation));
+    while (owed.hasNext()) {
+      var sent = new ArrayList<Recorded>();
+      var closes = RecordFilesRequest.newBuilder();
+      while (sent.size() < CHANGES_PER_CALL
+          && owed.hasNext()
+          && owed.peek().repeat() instanceof Repeat.Close(var close)) {
+        closes.addClosed(close);
+        sent.add(owed.next());
       }
+      Repeat.Call<?> call = new Repeat.Call<>(timeout -> record(closes, timeout));
+      if (sent.isEmpty() && owed.peek().repeat() instanceof Repeat.Call<?> other) {
+        call = other;
+        sent.add(owed.next());
+      }
+      try {
+        callUntilAnswered(call.make());
+      } catch (ExecutionException e) {
+        log.warn("The new coordinator refuses a report that was recorded: {}", e.getMessage());
+      }
+      sent.forEach(it -> it.generation().set(generation));
     }
     return generation;
   }
@@ -254,11 +272,14 @@ public final class FileReports {
     }
   }
 
-  private record Recorded<R>(
-      Function<Duration, CompletableFuture<R>> call,
-      List<Long> epochs,
-      long nanos,
-      AtomicLong generation) {}
+  private record Recorded(Repeat repeat, List<Long> epochs, long nanos, AtomicLong generation) {}
+
+  /** Closes that follow each other are repeated in one call. */
+  private sealed interface Repeat {
+    record Call<R>(Function<Duration, CompletableFuture<R>> make) implements Repeat {}
+
+    record Close(ClosedEpoch close) implements Repeat {}
+  }
 
   private record Report(FileChange change, Consumer<Boolean> answer) {}
 }

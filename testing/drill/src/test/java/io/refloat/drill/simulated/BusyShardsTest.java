@@ -18,6 +18,7 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.stage.Session;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,53 @@ class BusyShardsTest extends SnapshotTestCase {
   }
 
   @Test
+  void closesThatAreRepeatedToASuccessorHoldUpNoFlush() {
+    run(
+        it -> {
+          it.cluster().create("many", 6_000);
+          it.put("t", "2");
+          long id = it.admin().submit(deleteRange("many", copyFromUtf8("0"), ByteString.EMPTY));
+          it.cluster().coordinatorFaults = appendsTaking(Duration.ofMillis(5));
+          it.cluster()
+              .await("it has closed the shards", () -> it.admin().operation(id).getCommitted());
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().sleep(Duration.ofSeconds(3));
+          it.cluster()
+              .simulation
+              .links()
+              .delay(PlainCluster.COORDINATOR.host(), Duration.ofMillis(15));
+          it.cluster().startCoordinator(it.cluster().storage);
+          it.cluster().sleep(Duration.ofSeconds(1));
+          Duration began = it.cluster().simulation.elapsed();
+
+          it.run(flushTable("t"));
+
+          assertThat(it.cluster().simulation.elapsed().minus(began))
+              .isLessThan(Duration.ofSeconds(8));
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO12", failsWith = "[closed after a minute]")
+  void aTakeoverGivesNoMoreTimeToKeepShardsClosed() {
+    run(
+        it -> {
+          it.cluster().create("many", 9_000);
+          long id = it.admin().submit(deleteRange("many", copyFromUtf8("0"), ByteString.EMPTY));
+          it.cluster().coordinatorFaults = appendsTaking(Duration.ofMillis(500));
+          it.cluster()
+              .await(
+                  "it closes shards", () -> it.admin().operation(id).getStep().contains("close"));
+          it.cluster().sleep(Duration.ofSeconds(40));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().startCoordinator(it.cluster().storage);
+          it.cluster().sleep(Duration.ofSeconds(20));
+
+          assertThat(Admin.hasEnded(it.admin().operation(id))).as("closed after a minute").isTrue();
+        });
+  }
+
+  @Test
   void theLastEditsComeBeforeALoad() {
     run(
         it -> {
@@ -123,6 +171,10 @@ class BusyShardsTest extends SnapshotTestCase {
             it.run(next);
           }
         });
+  }
+
+  private static Faults appendsTaking(Duration time) {
+    return Faults.on(Faults.Call.APPEND, "", new Faults.Fate.Succeed(time, Duration.ZERO));
   }
 
   private static void load(Session session, String table, String... rows) {

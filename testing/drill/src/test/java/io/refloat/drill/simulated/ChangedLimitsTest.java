@@ -195,6 +195,25 @@ class ChangedLimitsTest extends SnapshotTestCase {
     undoPastARaisedLimit(1, 1, 101);
   }
 
+  @Test
+  void laterUndosThatCrossNoChangeOfLimitsAreNotCounted() {
+    run(
+        session -> {
+          String first = session.runUndoably(OperationRequest.deletePrefix("t", copyFromUtf8("1")));
+          var raised = List.of(Family.named("f").withMaxVersions(7));
+          session.run(OperationRequest.alterTable("t", raised, List.of()));
+          session.run(OperationRequest.restoreSnapshot(first));
+
+          for (int i = 0; i < 101; i++) {
+            session.put("t", "x" + i + "-");
+            var delete = OperationRequest.deletePrefix("t", copyFromUtf8("x" + i + "-"));
+            session.run(OperationRequest.restoreSnapshot(session.runUndoably(delete)));
+          }
+
+          assertThat(session.rows("t")).contains("1", "x0-", "x100-");
+        });
+  }
+
   private static void undoPastARaisedLimit(int familyCount, int keyBytes, int ranges) {
     run(
         session -> {
