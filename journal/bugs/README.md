@@ -12,7 +12,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
-| BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
@@ -51,24 +50,41 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open in part |
 | N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md) | open in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
-| SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
-| RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
 | RV3 | [Every four flushes waited for a look at all shards](flushes-waited-for-a-look-each.md) | open |
-| AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
-| N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |
-| CO7 | [A server that answered too late for any client was never evicted](server-too-late-for-clients-was-kept.md) | fixed |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
 | N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | open |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
+| K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
+| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
+| GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause |
+| GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies |
+| N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
+| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
+| BR1, BL1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
+| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
+| K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
+| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
+| OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
+| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
+| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
+| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |
 
 ## Fixed
 
 | id | what happened | status |
 |---|---|---|
+| BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
+| SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
+| RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
+| AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
+| N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |
+| CO7 | [A server that answered too late for any client was never evicted](server-too-late-for-clients-was-kept.md) | fixed |
 | A1 | [On a secured HDFS no log could be fenced](secured-hdfs-could-not-fence.md) | fixed |
 | A5 | [A pause of the catalog unseated its leader](pause-unseated-the-catalogs-leader.md) | fixed |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed |
@@ -204,7 +220,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K6 | [A suspended server returned overwritten values](suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K13 | [On full disks, a recovery that had to write files waited for room](recovery-waits-on-full-disks.md) | fixed |
-| K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | K21 | [When most heirs crept, they kept their shards without a limit](creeping-heirs-kept-their-shards.md) | fixed |
 | K24 | [A coordinator that alone was slow was not replaced](slow-coordinator-was-not-replaced.md) | fixed |
 | K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed |
@@ -298,7 +313,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL3 (N13), CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |
 | CO1 | [A table of milliseconds lost versions after the time went back](milliseconds-lost-versions-behind-the-floor.md) | fixed |
 | PC18 | [A plain and a bulk import made different tables](two-imports-differed.md) | fixed |
-| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
 | GU4, GU5 | [Held questions and watches filled the coordinator's heap](held-questions-filled-the-coordinator.md) | fixed |
 | GU6, GU7 | [Revocation and renewal blocked each other](revocation-and-renewal-blocked-each-other.md) | fixed |
 | GU9, N45 (its row keys) | [A monitor saw row keys](a-monitor-saw-row-keys.md) | fixed |
@@ -307,7 +321,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OP1, OP2 | [A replaced machine came back under its old name](replaced-machine-came-back.md) | fixed |
 | OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
 | ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |
-| GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed |
 | PC4 | [A deadline stood still while no coordinator was active](deadline-stood-still-in-an-outage.md) | fixed |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed |
 | SN4, SN5, RC3 | [A cancelled load was attached, and a snapshot that was kept expired](two-procedures-decided-one-thing.md) | fixed |
@@ -322,14 +335,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |
 | ST9 (N28) | [A node with a hung disk would not say that its copy was empty](dead-disk-withheld-an-empty-copy.md) | fixed |
 | GW1 | [A drop through a gateway was begun after its caller's deadline](gateway-drop-ran-after-its-deadline.md) | fixed |
-| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause |
 | GW11 (N14) | [A put at a whole millisecond destroyed a newer version](put-moved-to-a-later-timestamp.md) | fixed |
 | GW4 | [The live copy from HBase put old values over newer ones](live-copy-undid-writes.md) | fixed |
 | GW5, GW9 (AS4) | [A restored backup had lost its older cells, and backups were listed oldest first](gateway-backups-differed-from-bigtables.md) | fixed |
-| GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | GW2 | [Keys of progress broke Node's scans](progress-key-was-no-text.md) | fixed |
 | GW3 | [A paused caller kept a row from all others](paused-caller-held-a-row.md) | fixed |
-| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies |
 | CN1 | [HBase's `ColumnPrefixFilter` matched other columns](hbase-client-quotes-prefixes-twice.md) | fixed |
 | CN2 | [A caller with a slow clock could not delete a range of time](slow-clock-could-not-delete-versions.md) | fixed |
 | GW12 | [A batch of many deletes of a range of time never ended](batch-of-ranged-deletes-never-ended.md) | fixed |
@@ -345,8 +355,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | GW17 | [A gateway whose clock was slow had its idempotency tokens forgotten](slow-clock-lost-its-tokens.md) | fixed |
 | GW16 | [A backup that waited for its turn was not found](waiting-backup-was-not-found.md) | fixed |
 | CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed |
-| N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
-| N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | OP8, N38 | [A mount that never answered kept a machine's other nodes down](hung-mount-kept-a-machine-down.md) | fixed |
 | OP9 | [`cluster down` killed a deployed machine, and denied it](down-killed-nodes-and-denied-it.md) | fixed |
 | OT3 | [A damaged `cluster-id` kept a machine's servers down](damaged-cluster-id-kept-nodes-down.md) | fixed |
@@ -358,7 +366,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP7 | [A server took its version from another cluster](version-came-from-another-cluster.md) | fixed |
 | UP11 | [The migration stopped at a table with no family](migration-stopped-at-a-bare-table.md) | fixed |
 | AS5 | [The shipped systemd unit forbade backups to a folder](systemd-unit-forbade-backups.md) | fixed |
-| BR1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
 | PC3 | [The undo of a range delete went by limits that had come and gone](undo-went-by-limits-that-had-ended.md) | fixed |
 | SN10 | [A bulk load kept two cells without a timestamp in one column](load-kept-two-cells-without-a-timestamp.md) | fixed |
 | SN1, SN2 | [Range deletes in a row left a shard that took no writes, or never opened](range-deletes-multiplied-references.md) | fixed |
@@ -375,7 +382,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CL7, CL8 | [The client's `close` waited for a callback, and pinned callbacks stopped every client](close-waited-for-a-callback.md) | fixed |
 | CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
 | CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
-| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
 | ST3 | [A seal on full disks needed room for a whole segment](seal-needed-room-for-a-whole-segment.md) | fixed |
 | ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed |
@@ -417,29 +423,21 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST12 | [One slow disk held up repair](slow-disk-held-up-repair.md) | fixed |
 | SD1 | [Files were still called lost after their copies had returned](returned-copies-were-still-called-lost.md) | fixed |
 | ST13 | [What a crash left behind a log was counted as damage](padding-was-reported-as-damage.md) | fixed |
-| K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
 | F14 | [A good leader of the catalog was unseated while most members could not call out](good-catalog-leader-is-unseated.md) | fixed |
 | N19 | [A new catalog answered the clients of the one that it replaced](new-catalog-answered-strangers.md) | fixed |
 | N8 | [A second `lost abandon` gave up more of an earlier one's files](order-to-abandon-outlives-what-was-shown.md#a-second-order-n8) | fixed |
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
-| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
 | CO9 | [A retired file node stayed a keeper](retired-node-stayed-a-keeper.md) | fixed |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
-| CN9 | [Large values on slow links are still cut off](slow-transfers-are-still-cut-off.md) | open |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
 | CN11, BC2 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
 | CN14, BC1 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
-| CH2 | [Lengths of copies may pile up in memory](lengths-of-copies-may-pile-up.md) | open |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
-| OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
-| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
-| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
-| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |

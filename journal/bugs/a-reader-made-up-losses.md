@@ -1,6 +1,6 @@
 # A reader made up losses
 
-Id: GU8. Status: fixed.
+Id: GU8. Status: fixed in part.
 
 Found by: an independent test of roles and limits at `67bf8071`.
 
@@ -14,5 +14,7 @@ Found by: an independent test of roles and limits at `67bf8071`.
 To ignore such callers was not built, since a reader may be the only witness. Nor was a bound on ids near the counter, since any id just past it would do as well.
 
 **Test.** `LowRolesTest.aReceiptThatItsCallerCouldNotHaveEarnedIsOnlyAClaim` was seen to fail. It has receipts of operations. Those of logs take the same path, and have no test under TLS.
+
+**What is left.** A true loss that only a reader has seen fails no check, since its report looks like a false one. `aReadersReportFailsTheCheck` is expected to fail.
 
 **Cost.** Claims are kept in memory. After a takeover one returns only if its client still runs. A writer can still make up the loss of a fenced log, and without TLS anybody can.

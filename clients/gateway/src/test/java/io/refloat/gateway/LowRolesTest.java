@@ -167,6 +167,18 @@ class LowRolesTest {
     assertThat(lostOf(READ_ONLY, NEVER_ISSUED, 1)).as("a reader goes on too").isEmpty();
   }
 
+  /** A true report would be the same call. After that test, which counts the claims. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @KnownBug(id = "GU8", failsWith = "a loss that only a reader has seen")
+  void aReadersReportFailsTheCheck() {
+    assertThat(lostOf(READ_ONLY, 3 * NEVER_ISSUED, 1)).hasSize(1);
+
+    assertThat(admin.admin().check().getViolationsList())
+        .as("a loss that only a reader has seen")
+        .isNotEmpty();
+  }
+
   @Test
   void aMonitorIsShownNoRowKey() {
     ByteString key = ByteString.copyFromUtf8("o'customer");
