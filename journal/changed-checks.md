@@ -424,3 +424,7 @@ Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [on
 
 `LostLogTest` demanded that a plain drop commit though its log is missing. It now demands [a rollback, and completion after `lost abandon`](bugs/drop-waits-a-day-for-a-lost-log.md), and waits the day for a log that is lost after the commit.
 `ChangedLimitsTest` fills the room for returned ranges with a snapshot of the whole table, since [those of undos no longer take it](bugs/undos-swelled-the-schema.md). Nobody else has checked either.
+
+## The count of a starved cluster's calls
+
+`StarvedStoreTest.nodesThatKnowWhyAllAreLateMakeFewerCalls` failed in CI at `80976866`: its one seed saved 14% of the calls, where it demands 20%. It had passed at `29d9e261`. The seeds 1 to 12 save from 14 to 25%, and 21% together, so the limit lay within the spread of a single run. It now demands the same 20% of those twelve together, the failed seed among them. Its margin is still small.

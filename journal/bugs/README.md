@@ -55,7 +55,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
-| BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | open |
 | N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | open |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
@@ -441,3 +440,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
+| BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | fixed |

@@ -1,6 +1,6 @@
 # An alter that waits for a backup holds up its table's splits and moves
 
-Id: BK14 (N51, DR5). Status: open.
+Id: BK14 (N51, DR5). Status: [fixed later](backup-held-its-table.md).
 
 Found by: an independent test of backups at `67bf8071`.
 
@@ -10,4 +10,4 @@ Found by: an independent test of backups at `67bf8071`.
 
 **The cure that is not built** is to hold only the snapshot while copying. The engine cannot release a lock early.
 
-**Test.** `BackupTest.anAlterThatWaitsForABackupHoldsUpNoSplit` is expected to fail.
+**Test.** `BackupTest.anAlterThatWaitsForABackupHoldsUpNoSplit` was an expected failure until then.

@@ -112,7 +112,7 @@ Not tried: a server that gives no credit while it has shards to open, and puttin
 
 [A third attempt](../decisions/cpu-pressure.md) found that most of the work after a cold start was what lateness itself set off. Each process now measures its waits for a processor, and does less of that meanwhile. That page has each change's gain and cost.
 
-`StarvedStoreTest` counts a simulated cluster's calls while every message is up to 400 ms late: about 145 a second, against 220 when nodes are not told of the slowdown, as before. Its first draft had 200 ms, where the gain is only a tenth, and too unsteady to assert.
+`StarvedStoreTest` counts a simulated cluster's calls while every message is up to 400 ms late: about 170 a second (145 when it was written), against 220 when nodes are not told of the slowdown, as before. Its first draft had 200 ms, where the gain is only a tenth, and too unsteady to assert.
 Both cases of `RequestSchedulerTest` fail with the old scheduler.
 
 These are all the whole runs of `starved` before and after. Each had three cores of its own, on a machine whose other cores were full. **Four of the six runs afterwards still broke the 60 s.** None of the six broke another promise, or failed its last scans.

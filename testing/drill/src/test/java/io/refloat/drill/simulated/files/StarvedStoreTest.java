@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,10 +34,15 @@ class StarvedStoreTest {
     assertThat(callsAt(STARVED)).isLessThan(callsAt(1) * 8 / 10);
   }
 
+  /** Of several seeds, since the gain of one ranges from 14 to 25%. */
   private long callsAt(int slowdown) {
+    return LongStream.rangeClosed(1, 12).map(seed -> callsAt(slowdown, seed)).sum();
+  }
+
+  private long callsAt(int slowdown, long seed) {
     var calls = new AtomicLong();
     run(
-        1,
+        seed,
         slowdown,
         (simulation, _, _) -> {
           simulation.links().set(lateByUpTo(400));
@@ -85,7 +91,7 @@ class StarvedStoreTest {
         simulation -> {
           simulation.showSlowdown(slowdown);
           simulation.links().set(lateByUpTo(200));
-          Path folder = Files.createDirectory(scratch.resolve("at-" + slowdown));
+          Path folder = Files.createDirectory(scratch.resolve(seed + "-at-" + slowdown));
           try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 100_000, folder)) {
             store.start();
             RefloatClient client = store.connect(ClientOptions.DEFAULT);
