@@ -1,7 +1,5 @@
 package io.refloat.server.hosting;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
@@ -226,22 +224,21 @@ public final class FileReports {
   /** Returns the generation that has now heard every earlier report. */
   private long repeatToSuccessor() throws InterruptedException {
     long generation = coordinator.generation();
-    PeekingIterator<Recorded> owed =
-        Iterators.peekingIterator(
-            Iterators.filter(recent.iterator(), it -> it.generation().get() < generation));
-    while (owed.hasNext()) {
+    var owed = new ArrayDeque<>(recent);
+    owed.removeIf(it -> it.generation().get() >= generation);
+    while (!owed.isEmpty()) {
       var sent = new ArrayList<Recorded>();
       var closes = RecordFilesRequest.newBuilder();
       while (sent.size() < CHANGES_PER_CALL
-          && owed.hasNext()
-          && owed.peek().repeat() instanceof Repeat.Close(var close)) {
+          && !owed.isEmpty()
+          && owed.element().repeat() instanceof Repeat.Close(var close)) {
         closes.addClosed(close);
-        sent.add(owed.next());
+        sent.add(owed.remove());
       }
       Repeat.Call<?> call = new Repeat.Call<>(timeout -> record(closes, timeout));
-      if (sent.isEmpty() && owed.peek().repeat() instanceof Repeat.Call<?> other) {
+      if (sent.isEmpty() && owed.element().repeat() instanceof Repeat.Call<?> other) {
         call = other;
-        sent.add(owed.next());
+        sent.add(owed.remove());
       }
       try {
         callUntilAnswered(call.make());
