@@ -16,4 +16,4 @@ A log that is lost after the commit still holds the drop until it is given up or
 
 **Tests.** `LostLogTest.aPlainDropOfSuchATableDoesNotWaitADay` was seen to fail. `aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo` has the later loss.
 
-**Cost.** A drop amid a recovery first waits for a survey of storage.
+**Cost.** A drop amid a recovery first waits for two listings of storage. At first it always surveyed all losses, which asks the core for the state, and so hung `SnapshotCrashTest`, whose background work runs on the core's thread.

@@ -98,7 +98,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     Set<String> unlisted = neededBy(image());
     unlisted.retainAll(paths);
     listLost().forEach(it -> unlisted.remove(it.path().name()));
-    unlisted.removeIf(path -> term.storage().list(path, "", 1).contains(new StoragePath(path)));
+    unlisted.removeIf(this::isListed);
     return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
   }
 
@@ -129,7 +129,14 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
   Optional<String> anyLostLogOf(List<IncarnationId> servers) {
     Set<String> paths =
         servers.stream().map(it -> StorageLayout.serverLog(it.value())).collect(Collectors.toSet());
-    return among(paths).stream().map(Loss::path).findFirst();
+    boolean areSound =
+        listLost().stream().noneMatch(it -> paths.contains(it.path().name()))
+            && paths.stream().allMatch(this::isListed);
+    return areSound ? Optional.empty() : among(paths).stream().map(Loss::path).findFirst();
+  }
+
+  private boolean isListed(String path) {
+    return term.storage().list(path, "", 1).contains(new StoragePath(path));
   }
 
   /** One of the sorted files that storage has lost, or does not even list. */
