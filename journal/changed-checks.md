@@ -427,4 +427,8 @@ Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [on
 
 ## The count of a starved cluster's calls
 
-`StarvedStoreTest.nodesThatKnowWhyAllAreLateMakeFewerCalls` failed in CI at `80976866`: its one seed saved 14% of the calls, where it demands 20%. It had passed at `29d9e261`. The seeds 1 to 12 save from 14 to 25%, and 21% together, so the limit lay within the spread of a single run. It now demands the same 20% of those twelve together, the failed seed among them. Its margin is still small.
+`StarvedStoreTest.nodesThatKnowWhyAllAreLateMakeFewerCalls` failed in CI at `80976866`: its one seed saved 14% of the calls, where it demands 20%. The cause is `e8723b0d`, which compares clocks as often as ever, since stretching that let timestamps drift: the seed made 2,804 calls before it, and 3,688 after. That cost is kept. The seeds 1 to 12 save from 14 to 25%, and 21% together, so the limit lay within the spread of a single run. It now demands the same 20% of those twelve together, the failed seed among them. An independent reader calls it as strict on average only, since five of the seeds miss the limit by themselves.
+
+## Handed-over edits in `SnapshotCrashTest`
+
+Four cases failed in CI at `63da2a97`. The test's model looked for a snapshot's unflushed edits only in logs, and from version 10 they may lie in the coordinator's state. It now finds them there too, as its stand-in servers always did, and leaves out cleared ones. The assertions are the same. Nobody else has checked this change.

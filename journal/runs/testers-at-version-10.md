@@ -55,6 +55,15 @@ At `28b0d752`, 15 of the 16 programs for callers' bugs held. That of PC16 made t
 Its first run, with the seed 606321509, failed. It shared three cores with a build and a simulation, and 27,013 requests failed, four of them before any node was restarted. Scans waited for up to 76 s. We count that under T1, and read only the first ten of its 1,417 violations.
 With the seed 872658529 on eight cores, and the later build `dc59bb7f`, no request failed.
 
+## The main job
+
+`drill rack-loss --shape twentieth` ran in turn on an idle machine. Each run checked about 43 million writes, and all passed. The ranges show no difference.
+
+| build | seeds | blackout from the fault, s |
+|---|---|---|
+| `2e3b458a` | 572077487, 502782685, 211300560 | 2.07, 1.19, 1.34 |
+| `a839b9d3` | 1282576980, 1240817890, 430844495 | 1.61, 1.41, 1.38 |
+
 ## Leads, none reproduced
 
 - ST4 may be back at any size while two racks stay down.

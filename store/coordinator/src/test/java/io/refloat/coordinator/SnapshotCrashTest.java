@@ -52,7 +52,7 @@ class SnapshotCrashTest {
         trouble,
         _ -> {},
         (scenario, state) -> {
-          assertThat(editsOf(scenario, state.snapshots().all()))
+          assertThat(editsOf(scenario, state, state.snapshots().all()))
               .containsAll(scenario.writtenBefore)
               .doesNotHaveDuplicates();
           assertThat(state.snapshots().all()).allMatch(Snapshot::isFlushed);
@@ -80,7 +80,7 @@ class SnapshotCrashTest {
           assertThat(editsOf(scenario, state, "u"))
               .isNotEmpty()
               .containsExactlyInAnyOrderElementsOf(
-                  editsOf(scenario, state.snapshots().named("s").stream().toList()));
+                  editsOf(scenario, state, state.snapshots().named("s").stream().toList()));
         });
   }
 
@@ -94,8 +94,8 @@ class SnapshotCrashTest {
         (scenario, state) -> {
           assertThat(editsOf(scenario, state, "t"))
               .containsExactlyInAnyOrderElementsOf(
-                  editsOf(scenario, state.snapshots().named("s").stream().toList()));
-          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+                  editsOf(scenario, state, state.snapshots().named("s").stream().toList()));
+          assertThat(editsOf(scenario, state, state.snapshots().forUndo()))
               .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
         });
   }
@@ -109,7 +109,7 @@ class SnapshotCrashTest {
         _ -> {},
         (scenario, state) -> {
           assertThat(state.tables()).isEmpty();
-          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+          assertThat(editsOf(scenario, state, state.snapshots().forUndo()))
               .containsExactlyInAnyOrderElementsOf(acknowledged(scenario));
         });
   }
@@ -124,7 +124,7 @@ class SnapshotCrashTest {
         (scenario, state) -> {
           assertThat(state.tableNamed("t").orElseThrow().schema().families()).isEmpty();
           assertThat(state.snapshots().all()).allMatch(it -> it.head().schema().hasFamily("f"));
-          assertThat(editsOf(scenario, state.snapshots().forUndo()))
+          assertThat(editsOf(scenario, state, state.snapshots().forUndo()))
               .containsAll(scenario.writtenBefore)
               .doesNotHaveDuplicates();
         });
@@ -139,7 +139,7 @@ class SnapshotCrashTest {
         trouble,
         scenario -> scenario.world().mayBeDeleted = doomed,
         (scenario, state) -> {
-          List<Edit> kept = editsOf(scenario, state.snapshots().forUndo());
+          List<Edit> kept = editsOf(scenario, state, state.snapshots().forUndo());
           List<Edit> left = editsOf(scenario, state, "t");
           assertThat(kept).isNotEmpty().allMatch(edit -> doomed.test(edit.row()));
           assertThat(left)
@@ -194,10 +194,11 @@ class SnapshotCrashTest {
         .toList();
   }
 
-  private static List<Edit> editsOf(ClusterScenario scenario, Collection<Snapshot> snapshots) {
+  private static List<Edit> editsOf(
+      ClusterScenario scenario, ClusterState state, Collection<Snapshot> snapshots) {
     return snapshots.stream()
         .flatMap(it -> it.parts().stream())
-        .flatMap(it -> scenario.world().editsIn(it.contents()))
+        .flatMap(it -> scenario.world().editsIn(it.contents(), state))
         .filter(SnapshotCrashTest::isOfFirstTable)
         .toList();
   }
@@ -205,7 +206,7 @@ class SnapshotCrashTest {
   private static List<Edit> editsOf(ClusterScenario scenario, ClusterState state, String table) {
     return state
         .shardsIn(state.tableNamed(table).orElseThrow(), RowKeyRange.ALL)
-        .flatMap(it -> scenario.world().editsIn(it.contents()))
+        .flatMap(it -> scenario.world().editsIn(it.contents(), state))
         .filter(SnapshotCrashTest::isOfFirstTable)
         .toList();
   }

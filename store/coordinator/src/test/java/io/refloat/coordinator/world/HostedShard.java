@@ -13,9 +13,6 @@ import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.control.Stretch;
-import io.refloat.storage.FencedLog.Span;
-import io.refloat.storage.InlineSpans;
-import io.refloat.storage.Locator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,9 +72,7 @@ final class HostedShard {
   }
 
   private Stream<Edit> editsIn(Stretch stretch, String log) {
-    var span = new Span(0, 1, 0, Locator.fromBytes(stretch.getLocator().toByteArray()));
-    Optional<List<Edit>> handedOver =
-        InlineSpans.entryOf(span).map(ByteString::copyFrom).map(world.handedOver::get);
+    Optional<List<Edit>> handedOver = world.handedOverIn(stretch);
     if (handedOver.isPresent()) {
       return handedOver.get().stream();
     }

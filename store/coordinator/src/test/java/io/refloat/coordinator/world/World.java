@@ -3,6 +3,9 @@ package io.refloat.coordinator.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.core.StateWire;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FencedWalState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ShardContents;
@@ -11,12 +14,17 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.Stretch;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.InlineSpans;
+import io.refloat.storage.Locator;
 import io.refloat.storage.StorageSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -99,17 +107,30 @@ public final class World {
   }
 
   /** The edits that the references lead to. */
-  public Stream<Edit> editsIn(ShardContents contents) {
+  public Stream<Edit> editsIn(ShardContents contents, ClusterState state) {
     Stream<Edit> filed =
         contents.files().stream()
             .filter(file -> !file.cleared())
             .flatMap(
                 file -> read(file.path()).stream().filter(it -> it.isIn(it.table(), file.range())));
-    return Stream.concat(filed, contents.bequests().stream().flatMap(this::editsOf));
+    return Stream.concat(
+        filed,
+        contents.bequests().stream().filter(it -> !it.cleared()).flatMap(it -> editsOf(it, state)));
   }
 
-  private Stream<Edit> editsOf(UnflushedWalRef log) {
-    return read(log.log()).stream()
+  /** Empty for a stretch of a log. */
+  Optional<List<Edit>> handedOverIn(Stretch stretch) {
+    var span = new Span(0, 1, 0, Locator.fromBytes(stretch.getLocator().toByteArray()));
+    return InlineSpans.entryOf(span).map(ByteString::copyFrom).map(handedOver::get);
+  }
+
+  private Stream<Edit> editsOf(UnflushedWalRef log, ClusterState state) {
+    return state
+        .deadLog(log.server())
+        .filter(FencedWalState::isHandover)
+        .flatMap(it -> handedOverIn(StateWire.deadLog(it, List.of()).getTail(0)))
+        .orElseGet(() -> read(log.log()))
+        .stream()
         .filter(it -> it.epoch() == log.epoch().value() && it.counter() > log.flushedThrough())
         .filter(it -> it.isIn(it.table(), log.range()));
   }
