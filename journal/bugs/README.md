@@ -8,7 +8,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 |---|---|---|
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
-| SD2, SD3 | [One machine's leap of both clocks is believed](one-leap-was-believed.md) | open |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
@@ -78,6 +77,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| SD2, SD3 | [One machine's leap of both clocks was believed](one-leap-was-believed.md) | fixed |
 | BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |

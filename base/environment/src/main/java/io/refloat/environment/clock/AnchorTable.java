@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The anchors that one process holds for others. Not safe for several threads.
@@ -17,6 +18,7 @@ final class AnchorTable {
   private final ClockLimits limits;
   private final Map<Long, Held> byProcess = new LinkedHashMap<>();
   private final Map<String, ClockReading> waiting = new LinkedHashMap<>();
+  private final Map<String, Long> leapNoticedAt = new LinkedHashMap<>();
 
   AnchorTable(ClockLimits limits) {
     this.limits = limits;
@@ -32,14 +34,37 @@ final class AnchorTable {
 
   /** Replaces the anchor of that process, and of any that its node had before. */
   void put(Anchor anchor, long now) {
-    if (!byProcess.containsKey(anchor.process())) {
+    Held last = byProcess.get(anchor.process());
+    if (last == null) {
       byProcess.values().removeIf(it -> it.anchor().node().equals(anchor.node()));
+    } else if (last.anchor().offset().minus(anchor.offset()).least() > limits.agreement()) {
+      leapt(anchor.machine(), Set.of(), now);
     }
     byProcess.put(anchor.process(), new Held(anchor, now));
   }
 
   void remove(long process) {
     byProcess.remove(process);
+  }
+
+  /**
+   * A clock of that machine has leapt, and so have its others, which may be silent just now. With
+   * their old anchors they would bear out a later leap of another machine.
+   *
+   * @param foundRight the processes whose anchors have just been checked
+   */
+  void leapt(String machine, Set<Long> foundRight, long now) {
+    leapNoticedAt.put(machine, now);
+    byProcess
+        .values()
+        .removeIf(
+            it ->
+                it.anchor().machine().equals(machine)
+                    && !foundRight.contains(it.anchor().process()));
+  }
+
+  Optional<Long> lastLeapOf(String machine) {
+    return Optional.ofNullable(leapNoticedAt.get(machine));
   }
 
   void note(ClockReading reading) {

@@ -7,6 +7,7 @@ import io.refloat.environment.clock.ClockReading.OwnAnchor;
 import io.refloat.environment.clock.TimeRule.Evidence;
 import io.refloat.environment.clock.TimeRule.Wall;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -97,8 +98,8 @@ public final class AnchoredClock {
     others.note(reading);
     Bounds own = now.offset();
     if (own != null && (isOnlyMachine || !reading.machine().equals(machine))) {
-      voiceOf(reading)
-          .ifPresent(it -> local.answered(own.least() - it.time().least() <= limits.agreement()));
+      timeOf(reading)
+          .ifPresent(it -> local.answered(own.least() - it.least() <= limits.agreement()));
     }
   }
 
@@ -126,20 +127,21 @@ public final class AnchoredClock {
 
   /** Those of the readings that are anchored, and this process's own. */
   public synchronized List<Voice> voices(List<ClockReading> readings) {
-    return withOwn(readings).stream().flatMap(it -> voiceOf(it).stream()).toList();
+    List<ClockReading> all = withOwn(readings);
+    return all.stream().flatMap(it -> voiceOf(it, all).stream()).toList();
   }
 
   /** How far that clock is ahead of this one, if both are anchored. */
   public synchronized Optional<Bounds> leadOf(ClockReading reading) {
     Bounds own = now().offset();
-    return own == null ? Optional.empty() : voiceOf(reading).map(it -> it.time().minus(own));
+    return own == null ? Optional.empty() : timeOf(reading).map(it -> it.minus(own));
   }
 
   /** Moves towards a clock that agrees: as far as this one is uncertain, and then by the drift. */
   public synchronized void follow(ClockReading reading, long driftMicros) {
     LocalClock.State now = now();
     Bounds own = now.offset();
-    Bounds shown = voiceOf(reading).map(Voice::time).orElse(null);
+    Bounds shown = timeOf(reading).orElse(null);
     if (own != null && shown != null && own.isNear(shown, limits.agreement())) {
       local.adjust(now.steps(), own.narrowedBy(shown));
       slew(new Bounds(-driftMicros, driftMicros).nearestTo(shown.minus(own).nearestTo(0)));
@@ -201,6 +203,11 @@ public final class AnchoredClock {
     return others.of(process);
   }
 
+  /** When a clock of that machine was last found to have leapt. */
+  public synchronized Optional<Long> lastLeapOf(String machine) {
+    return others.lastLeapOf(machine);
+  }
+
   private boolean settle(
       LocalClock.State judged, Bounds decided, List<ClockReading> readings, long askedAt) {
     if (askedAt < judged.evenSince() || !local.settle(judged, decided)) {
@@ -218,15 +225,28 @@ public final class AnchoredClock {
         secondedAt = judged.monotonic();
         gain.seconded();
       }
-      if (voiceOf(reading)
-          .filter(it -> !it.time().isNear(decided, limits.agreement()))
-          .isPresent()) {
-        others.remove(reading.clocks().process());
-      }
     }
+    dropWrongAnchors(readings, decided, error > limits.agreement());
     others.settle(decided, askedAt, now().evenSince());
     readings.forEach(others::note);
     return true;
+  }
+
+  private void dropWrongAnchors(List<ClockReading> readings, Bounds decided, boolean hasLeapt) {
+    var leapt = new HashSet<String>(hasLeapt ? Set.of(machine) : Set.of());
+    var right = new HashSet<Long>();
+    for (ClockReading reading : readings) {
+      Bounds shown = timeOf(reading).orElse(decided);
+      if (shown.isNear(decided, limits.agreement())) {
+        right.add(reading.clocks().process());
+      } else {
+        others.remove(reading.clocks().process());
+        if (shown.least() > decided.most()) {
+          leapt.add(reading.machine());
+        }
+      }
+    }
+    leapt.forEach(it -> others.leapt(it, right, clocks.monotonic()));
   }
 
   private Evidence evidence(List<ClockReading> readings, Peers peers, boolean heedsWallClocks) {
@@ -237,7 +257,7 @@ public final class AnchoredClock {
         all.stream().anyMatch(it -> it.own() != null && it.own().coldStarts() > steps.coldStarts());
     List<Wall> walls =
         all.stream()
-            .filter(it -> heedsWallClocks && !isVoid && voiceOf(it).isEmpty())
+            .filter(it -> heedsWallClocks && !isVoid && timeOf(it).isEmpty())
             .map(it -> new Wall(machineOf(it), byWallClock(it), it.isStorage()))
             .toList();
     Set<String> heard = all.stream().map(ClockReading::node).collect(toSet());
@@ -263,15 +283,38 @@ public final class AnchoredClock {
     return all;
   }
 
-  /** A process that keeps no time counts no gaps, but on this machine it has had the same leaps. */
-  private Optional<Voice> voiceOf(ClockReading reading) {
-    LocalClock.State now = now();
-    OwnAnchor own = reading.own();
-    if (own != null && own.coldStarts() == now.steps().coldStarts()) {
-      return Optional.of(voice(reading, own.offset(), own.missed(), own.alone()));
+  private Optional<Bounds> timeOf(ClockReading reading) {
+    return voiceOf(reading, List.of()).map(Voice::time);
+  }
+
+  private Optional<Voice> voiceOf(ClockReading reading, List<ClockReading> all) {
+    return ownAnchorOf(reading)
+        .map(own -> voice(reading, own.offset(), own.missed(), own.alone()))
+        .or(
+            () ->
+                others
+                    .of(reading.clocks().process())
+                    .map(it -> voice(reading, it.offset(), unwatched(reading, it, all), 0)));
+  }
+
+  private Optional<OwnAnchor> ownAnchorOf(ClockReading reading) {
+    return Optional.ofNullable(reading.own()).filter(it -> it.coldStarts() == steps().coldStarts());
+  }
+
+  /**
+   * A process that keeps no time counts no gaps, but has had the leaps of any on its machine that
+   * does. If none is heard, all since its anchor was checked may have been a leap.
+   */
+  private long unwatched(ClockReading reading, Anchor anchor, List<ClockReading> all) {
+    if (isOnlyMachine) {
+      return 0;
     }
-    long missed = !isOnlyMachine && reading.machine().equals(machine) ? now.missed() : 0;
-    return others.of(reading.clocks().process()).map(it -> voice(reading, it.offset(), missed, 0));
+    return all.stream()
+        .filter(it -> it.machine().equals(reading.machine()))
+        .flatMap(it -> ownAnchorOf(it).stream())
+        .mapToLong(OwnAnchor::missed)
+        .min()
+        .orElse(Math.max(reading.clocks().monotonic() - anchor.checkedAt(), 0));
   }
 
   private Voice voice(ClockReading reading, Bounds offset, long missed, long alone) {

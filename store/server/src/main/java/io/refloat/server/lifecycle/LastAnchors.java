@@ -32,18 +32,30 @@ final class LastAnchors {
 
   void keepOrRestoreFor(ClockReading reading) {
     if (reading.own() != null) {
+      byNode.remove(reading.node()); // it corrects its own leaps from now on
       return;
     }
     LocalClock.State now = anchored.now();
     Anchor held = anchored.anchorOf(reading.clocks().process()).orElse(null);
     Last last = byNode.get(reading.node());
-    if (last != null && showsAStop(last, reading, now)) {
+    if (last != null && !isVoid(last, now) && showsAStop(last, reading, now)) {
       // Only once, or the leaps of two machines at different times would bear each other out.
       byNode.remove(reading.node());
       anchored.hold(last.anchor);
     } else if (held != null && !showsAStop(new Last(held, now), reading, now)) {
       byNode.put(reading.node(), new Last(held, now));
     }
+  }
+
+  /**
+   * Its machine has leapt since. The first that is heard after a stop of this host looks the same,
+   * so a second is given a moment to bear it out.
+   */
+  private boolean isVoid(Last last, LocalClock.State now) {
+    return anchored
+        .lastLeapOf(last.anchor.machine())
+        .filter(it -> it >= last.when.monotonic() && it < now.monotonic() - limits.skew())
+        .isPresent();
   }
 
   private boolean showsAStop(Last last, ClockReading reading, LocalClock.State now) {

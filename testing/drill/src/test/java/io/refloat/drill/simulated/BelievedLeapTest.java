@@ -16,7 +16,6 @@ import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.Peers;
 import io.refloat.environment.clock.ProcessClocks;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -51,7 +50,6 @@ class BelievedLeapTest {
   }
 
   @Test
-  @KnownBug(id = "SD2", failsWith = "the time after the second leap")
   void aStandbysAnchorFromBeforeItsLeapSecondsNoOtherLeap() {
     Simulation.run(
         1,
@@ -79,7 +77,6 @@ class BelievedLeapTest {
   }
 
   @Test
-  @KnownBug(id = "SD3", failsWith = "the young cell")
   void aStandbyThatIsLeftAloneDoesNotTakeItsLeapForTime() {
     Simulation.run(
         1,
