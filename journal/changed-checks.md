@@ -432,3 +432,13 @@ Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [on
 ## Handed-over edits in `SnapshotCrashTest`
 
 Four cases failed in CI at `63da2a97`. The test's model looked for a snapshot's unflushed edits only in logs, and from version 10 they may lie in the coordinator's state. It now finds them there too, as its stand-in servers always did, and leaves out cleared ones. The assertions are the same. Nobody else has checked this change.
+
+## Refusals on full disks in a storm
+
+`StoreDrillsTest.aMinuteOfChaosBreaksNoPromise` failed in CI at `99824313`, with the seed 333453232: writes were refused as `STORAGE_FULL`, with all five file nodes full.
+A storm may fill every disk, and the guarantees say that writes are then refused. The judge allowed that only in the drill's last act. That used to be enough, because a storm's full disk fails writes while it reports free space, and nodes took that for a broken disk, so that requests waited.
+Since `458b18c3` they take it for a full one, as under a quota. So the judge was wrong, and failed whenever that fault was drawn and lasted.
+
+The seed does not repeat the faults, which also depend on timing. With a scratch copy of the dice that fills every disk, the old judge failed in the same words (seed 202504513), and the new one passed.
+
+The refusal is now allowed from the moment when a storm has filled a file node's disk and left under three racks untouched, until the cluster is whole again. It counts as no answer, as the wait did, so the 60 s still bound it. After such a storm every shard must take a write once more.

@@ -22,6 +22,9 @@ final class Damage {
   /** Those that took writes while there were too few racks to spread them over three. */
   private final Set<Node> withThinCopies = new HashSet<>();
 
+  private final Set<Node> filled = new HashSet<>();
+  private final Set<Node> everOut = new HashSet<>();
+
   private Set<Node> out = Set.of();
 
   Damage(Layout layout) {
@@ -42,6 +45,20 @@ final class Damage {
     if (writable.size() >= 2 && writable.stream().map(Node::rack).distinct().count() < COPIES) {
       withThinCopies.addAll(writable);
     }
+  }
+
+  /**
+   * Takes in a fault that is about to begin, and says whether storage may rightly be called full
+   * from now on. A node that is back counts only once the others have heard of it, which a storm
+   * can put off. So each counts as out for the rest of the storm.
+   */
+  boolean mayLackRoomAfter(Fault next) {
+    everOut.addAll(next.disabled());
+    filled.addAll(next.harm() == Harm.FULL_DISK ? next.victims() : List.of());
+    List<Node> all = layout.withRole(Role.FILE_NODE);
+    long racks =
+        all.stream().filter(it -> !everOut.contains(it)).map(Node::rack).distinct().count();
+    return racks < COPIES && all.stream().anyMatch(filled::contains);
   }
 
   boolean spoiltTheDiskOf(Node node) {

@@ -142,7 +142,8 @@ final class Extras implements AutoCloseable {
 
   private SideLoad newLoad(Extra extra) {
     String name = stage.table() + "-" + extra + "-" + turnsTaken;
-    return new SideLoad(name, stage.coordinators(), run.violations(), random.nextLong());
+    return new SideLoad(
+        name, stage.coordinators(), run.violations(), stage.load().setbacks(), random.nextLong());
   }
 
   /** With no fault, so that nothing excuses a lost server, or a wait on another table. */

@@ -183,6 +183,7 @@ final class Season {
     }
     run.step("waiting for repair");
     catalog.awaitRepair(boots);
+    storm.demandRoom();
     troubles.checkForExits();
   }
 

@@ -33,6 +33,10 @@ final class Storm {
   private static final Duration LONGEST_STRAGGLE = Duration.ofSeconds(6);
   private static final Duration FOR_GOOD = Duration.ofDays(1);
   private static final Duration BACK_WITHIN = Duration.ofSeconds(60);
+
+  /** For those that are on their way, or come from a server that has no canary. */
+  private static final Duration LAST_REFUSALS = Duration.ofSeconds(2);
+
   private static final List<Moment> AMBUSHES =
       List.of(Moment.ANY, Moment.RECOVERY, Moment.RECOVERY, Moment.OPERATION, Moment.TAKEOVER);
 
@@ -47,6 +51,7 @@ final class Storm {
   private final Parts parts;
   private final List<Node> weakDisks;
   private final Damage damage;
+  private final Canaries canaries;
   private final Queue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingLong(Ending::dueNanos));
   private long accountedUntil;
@@ -58,6 +63,7 @@ final class Storm {
     this.load = parts.load();
     this.weakDisks = weakDisks;
     this.damage = new Damage(layout);
+    this.canaries = load.plantCanaries(load.shards().stream().map(Load::rowsOf).toList());
   }
 
   /** The weak file node's disk dies now, and stays dead through the storm. */
@@ -74,7 +80,6 @@ final class Storm {
 
   /** Returns with no fault in force but a dead disk, though nodes may still be starting. */
   void rage(Duration length) throws IOException, InterruptedException {
-    Canaries canaries = load.plantCanaries(load.shards().stream().map(Load::rowsOf).toList());
     long end = load.now() + length.toNanos();
     while (load.now() < end && run.violations().isEmpty()) {
       pass(parts.dice().between(SHORTEST_GAP, LONGEST_GAP), () -> false);
@@ -88,9 +93,18 @@ final class Storm {
     while (!damage.leavesEnoughToServe()) {
       end(endings.remove().fault());
     }
-    demandService(canaries);
+    demandService();
     while (!endings.isEmpty() && endings.element().fault().harm() != Harm.DEAD_DISK) {
       end(endings.remove().fault());
+    }
+  }
+
+  /** For a cluster that is whole again. From then on, nothing may be refused for lack of room. */
+  void demandRoom() throws IOException, InterruptedException {
+    if (load.setbacks().disksMayBeFull()) {
+      demandService();
+      pass(LAST_REFUSALS, () -> false);
+      load.setbacks().expectFullDisks(false);
     }
   }
 
@@ -129,6 +143,7 @@ final class Storm {
     List<Moment> during = parts.tally().count(fault, parts.lookout());
     note("begins " + fault + (during.isEmpty() ? "" : ", during " + during));
     for (Fault part : partsOf(fault)) {
+      load.setbacks().expectFullDisks(damage.mayLackRoomAfter(part));
       parts.troubles().begin(part);
       endings.add(new Ending(load.now() + part.length().toNanos(), part));
     }
@@ -185,7 +200,7 @@ final class Storm {
     }
   }
 
-  private void demandService(Canaries canaries) throws IOException, InterruptedException {
+  private void demandService() throws IOException, InterruptedException {
     List<Fault> held = parts.troubles().inForce();
     note("every shard must answer, despite " + held);
     List<CompletableFuture<Outage>> probes = canaries.probe();

@@ -6,6 +6,8 @@ import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
+import io.refloat.environment.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,10 @@ import java.util.stream.Stream;
  * and again, by one thread at a time.
  */
 public final class Canaries {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
+  private static final Duration ROOM_WITHIN = Duration.ofSeconds(60);
+
+  private final Environment environment;
   private final Requests requests;
   private final Ledger ledger;
   private final List<Canary> canaries;
@@ -52,11 +58,13 @@ public final class Canaries {
    * also put in the way of each scan.
    */
   Canaries(
+      Environment environment,
       List<RowRange> ranges,
       Requests requests,
       ExpiringRows expiring,
       Ledger ledger,
       RandomGenerator random) {
+    this.environment = environment;
     this.requests = requests;
     this.ledger = ledger;
     var planting = new ArrayList<CompletableFuture<Canary>>();
@@ -102,11 +110,28 @@ public final class Canaries {
     return Stream.of(
             requests.get(row, from),
             requests.shortScan(new RowRange(row, canary.range.last()), from),
-            canary.swap(from))
+            swapOnceThereIsRoom(canary, from))
         .map(request -> request.thenApply(this::returnOf))
         .reduce((one, other) -> one.thenCombine(other, Math::max))
         .orElseThrow()
         .thenApply(back -> new Outage(canary.range, new Window(from, back)));
+  }
+
+  /** A client waits for a shard that is offline, but not for a server to learn of room. */
+  private CompletableFuture<Call> swapOnceThereIsRoom(Canary canary, long from) {
+    return canary
+        .swap(from)
+        .thenCompose(
+            call -> {
+              if (call.outcome() != Call.Outcome.REFUSED
+                  || !ledger.setbacks.disksMayBeFull()
+                  || ledger.now() - from > ROOM_WITHIN.toNanos()) {
+                return CompletableFuture.completedFuture(call);
+              }
+              var rested = new CompletableFuture<Canary>();
+              environment.after(BETWEEN_TRIES, () -> rested.complete(canary));
+              return rested.thenCompose(again -> swapOnceThereIsRoom(again, from));
+            });
   }
 
   private long returnOf(Call call) {

@@ -71,7 +71,7 @@ final class Crew {
       try {
         return Optional.of(call.get());
       } catch (RefloatException e) {
-        if (!Ledger.isPassing(e)) {
+        if (!ledger.setbacks.isPassing(e)) {
           throw e;
         }
         sleep(POLL);

@@ -54,7 +54,7 @@ public record FullDiskSpell(Environment environment, RefloatClient client, Disks
       load.startOperations(BEFORE);
       environment.sleep(BEFORE);
       Ledger ledger = load.ledger();
-      ledger.disksMayBeFull = true;
+      ledger.setbacks.expectFullDisks(true);
       long from = load.now();
       disks.fill();
       demand(ledger, "a write is refused as full", () -> isRefused(probed));

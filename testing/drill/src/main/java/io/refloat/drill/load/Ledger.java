@@ -23,6 +23,7 @@ final class Ledger {
   final Recorder recorder;
   final RowFormat format;
   final ViolationLog violations = new ViolationLog();
+  final Setbacks setbacks = new Setbacks();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
   final LongAdder refusedWithHint = new LongAdder();
@@ -30,9 +31,6 @@ final class Ledger {
 
   /** Is shown each call as it is recorded, for figures that cannot wait for the history. */
   volatile Consumer<Call> onlooker = _ -> {};
-
-  /** Otherwise a write that is refused for lack of room breaks a promise. */
-  volatile boolean disksMayBeFull;
 
   private final Team team;
   private final AtomicLong serials = new AtomicLong();
@@ -110,27 +108,10 @@ final class Ledger {
   }
 
   void reportIfInexcusable(RefloatException failure) {
-    boolean noRoom = disksMayBeFull && failure.code() == RefloatException.Code.STORAGE_FULL;
-    if (!isPassing(failure) && !noRoom) {
+    if (!setbacks.isPassing(failure)) {
       String summary = "a valid request failed at " + now() / 1e9 + " s as " + failure.code();
       violations.add(Violation.of(Promise.VALID_REQUEST, summary, List.of(failure)));
     }
-  }
-
-  /** Whether faults or load can explain the failure, so that trying again makes sense. */
-  static boolean isPassing(RefloatException failure) {
-    return switch (failure.code()) {
-      case TIMED_OUT, OVERLOADED, FORGOTTEN, ABORTED -> true;
-      case PERMISSION_DENIED,
-          INVALID,
-          NOT_FOUND,
-          ALREADY_EXISTS,
-          ROW_TOO_LARGE,
-          ROLLED_BACK,
-          STORAGE_FULL,
-          INTERNAL ->
-          false;
-    };
   }
 
   /** The record has a hole, so it must not pass. */

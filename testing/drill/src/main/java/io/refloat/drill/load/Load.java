@@ -139,9 +139,8 @@ public final class Load implements AutoCloseable {
     return RowRange.ofKeys(shard.start().toByteArray(), shard.end().toByteArray());
   }
 
-  /** Whether faults or load can explain the failure of a valid request. */
-  public static boolean isPassing(RefloatException failure) {
-    return Ledger.isPassing(failure);
+  public Setbacks setbacks() {
+    return ledger.setbacks;
   }
 
   /** The table's shards, as the coordinator has them now. */
@@ -313,13 +312,13 @@ public final class Load implements AutoCloseable {
 
   /** Before a fault: writes the rows by which each range's blackout will be measured. */
   public Canaries plantCanaries(List<RowRange> ranges) {
-    return new Canaries(ranges, requests, expiring, ledger, random);
+    return new Canaries(environment, ranges, requests, expiring, ledger, random);
   }
 
   /** The same, to be probed through a client that carries none of the load. */
   public Canaries plantCanaries(List<RowRange> ranges, RefloatClient prober) {
     var own = new Requests(List.of(prober.table(plan.table())), ledger, bulk);
-    return new Canaries(ranges, own, expiring, ledger, random);
+    return new Canaries(environment, ranges, own, expiring, ledger, random);
   }
 
   /** Shards may be offline in this window, in which the faults left too little to serve with. */

@@ -9,7 +9,6 @@ import io.refloat.client.Scan;
 import io.refloat.client.Scanner;
 import io.refloat.client.Table;
 import io.refloat.drill.history.Promise;
-import io.refloat.drill.load.Load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,7 @@ public final class InterruptedScans {
     load.noteChecked();
   }
 
-  private static boolean readsToTheEnd(Scanner scanner, List<String> seen, int interruptAt) {
+  private boolean readsToTheEnd(Scanner scanner, List<String> seen, int interruptAt) {
     try {
       interruptIf(seen.size() >= interruptAt);
       for (Row row : scanner) {
@@ -69,7 +68,7 @@ public final class InterruptedScans {
       }
       return true;
     } catch (RefloatException e) {
-      if (!Load.isPassing(e)) {
+      if (!load.isPassing(e)) {
         throw e;
       }
       return false;

@@ -5,7 +5,7 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
-import io.refloat.drill.load.Load;
+import io.refloat.drill.load.Setbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.admin.Operation;
 import java.time.Duration;
@@ -26,6 +26,7 @@ final class PatientOperator {
   private final RefloatClient client;
   private final String table;
   private final RandomGenerator random;
+  private final Setbacks setbacks;
   private final BooleanSupplier faultsHaveBegun;
   private int tokens;
   private int changesOfLimits;
@@ -35,6 +36,7 @@ final class PatientOperator {
     client = setting.client();
     table = setting.table();
     random = setting.random();
+    setbacks = setting.setbacks();
     faultsHaveBegun = setting.faultsHaveBegun();
   }
 
@@ -117,7 +119,7 @@ final class PatientOperator {
       try {
         return call.get();
       } catch (RefloatException e) {
-        if (!Load.isPassing(e)) {
+        if (!setbacks.isPassing(e)) {
           throw e;
         }
         environment.sleep(PAUSE);

@@ -4,7 +4,6 @@ import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.drill.history.Promise;
-import io.refloat.drill.load.Load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +66,7 @@ public final class ReusedTokens {
       admin.run(request);
       return true;
     } catch (RefloatException e) {
-      if (Load.isPassing(e) || e.effect() != RefloatException.Effect.NONE) {
+      if (load.isPassing(e) || e.effect() != RefloatException.Effect.NONE) {
         throw e;
       }
       return false;

@@ -8,7 +8,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.Table;
 import io.refloat.drill.Violations;
 import io.refloat.drill.history.Promise;
-import io.refloat.drill.load.Load;
+import io.refloat.drill.load.Setbacks;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -33,6 +33,7 @@ public final class SideLoad implements AutoCloseable {
   private final String name;
   private final List<Address> coordinators;
   private final Violations violations;
+  private final Setbacks setbacks;
   private final SplittableRandom random;
   private final List<RefloatClient> clients = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -48,7 +49,13 @@ public final class SideLoad implements AutoCloseable {
   }
 
   /** No other load on the cluster may have had this {@code name}, since its tables are given it. */
-  public SideLoad(String name, List<Address> coordinators, Violations violations, long seed) {
+  public SideLoad(
+      String name,
+      List<Address> coordinators,
+      Violations violations,
+      Setbacks setbacks,
+      long seed) {
+    this.setbacks = setbacks;
     this.name = name;
     this.coordinators = coordinators;
     this.violations = violations;
@@ -84,7 +91,7 @@ public final class SideLoad implements AutoCloseable {
 
   TrialSetting newTrial(RefloatClient client, RandomGenerator own) {
     return new TrialSetting(
-        Environment.system(), client, newTableName(), own, () -> faultsHaveBegun);
+        Environment.system(), client, newTableName(), own, setbacks, () -> faultsHaveBegun);
   }
 
   /** Waits until something has been checked with no fault. From then on, faults are expected. */
@@ -147,11 +154,15 @@ public final class SideLoad implements AutoCloseable {
       round.run(own);
       return true;
     } catch (RefloatException e) {
-      if (!Load.isPassing(e) && !closing) {
+      if (!isPassing(e) && !closing) {
         broke(Promise.VALID_REQUEST, "a valid request failed as %s: %s".formatted(e.code(), e));
       }
       return false;
     }
+  }
+
+  boolean isPassing(RefloatException failure) {
+    return setbacks.isPassing(failure);
   }
 
   boolean isClosing() {

@@ -1,6 +1,7 @@
 package io.refloat.drill.sideload;
 
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.load.Setbacks;
 import io.refloat.environment.Environment;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -17,4 +18,5 @@ public record TrialSetting(
     RefloatClient client,
     String table,
     RandomGenerator random,
+    Setbacks setbacks,
     BooleanSupplier faultsHaveBegun) {}

@@ -2,6 +2,7 @@ package io.refloat.drill.simulated;
 
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.drill.load.Setbacks;
 import io.refloat.drill.sideload.TrialSetting;
 import io.refloat.simulation.SimulatedNode;
 import java.util.List;
@@ -63,7 +64,9 @@ final class TrialOperators {
 
   private void runOnce(Trial trial, RefloatClient client) throws InterruptedException {
     String table = "trial" + ++begun;
-    trial.run(new TrialSetting(driver, client, table, driver.random(), () -> faultsHaveBegun));
+    trial.run(
+        new TrialSetting(
+            driver, client, table, driver.random(), new Setbacks(), () -> faultsHaveBegun));
     ended++;
   }
 }

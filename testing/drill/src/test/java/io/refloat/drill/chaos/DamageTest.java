@@ -60,6 +60,14 @@ class DamageTest {
     }
   }
 
+  @Test
+  void storageMayBeCalledFullOnlyOnceADiskWasFilledAndUnderThreeRacksHaveRoom() {
+    assertThat(damage.mayLackRoomAfter(racks(Harm.FULL_DISK, "rack-1", "rack-2"))).isFalse();
+    assertThat(damage.mayLackRoomAfter(racks(Harm.CLOCK_JUMP, "rack-3"))).isFalse();
+    assertThat(damage.mayLackRoomAfter(racks(Harm.KILL, "rack-3"))).isTrue();
+    assertThat(new Damage(LAYOUT).mayLackRoomAfter(fault(Harm.KILL, LAYOUT.nodes()))).isFalse();
+  }
+
   private boolean serves(Fault... faults) {
     damage.update(List.of(faults));
     return damage.leavesEnoughToServe();

@@ -48,8 +48,8 @@ final class SimulationCommand extends DrillSubcommand {
       paramLabel = "RUN",
       description =
           "Each seed has a plain run, a wide one with the whole data model, many clients and small"
-              + " heaps, one of expiry under any faults of clocks, and one of snapshots and undo."
-              + " Do only this one: plain, wide, expiry or snapshots.")
+              + " heaps, one of expiry under any faults of clocks, one of snapshots and undo, and one of loads and backups."
+              + " Do only this one: plain, wide, expiry, snapshots or files.")
   private SimulationDrill.@Nullable Part only;
 
   @Option(
