@@ -198,6 +198,7 @@ The rest of this page lists every decision, by area.
 - [The add-ons' libraries](decisions/add-on-libraries.md)
 - [Names that a stranger would search for](decisions/renaming.md)
 - [A quicker CI](decisions/quicker-ci.md)
+- [Nineteen statements that disagreed](decisions/statements-that-disagreed.md)
 
 ## Testing and measuring
 

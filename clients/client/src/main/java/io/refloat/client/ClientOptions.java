@@ -5,11 +5,11 @@ import java.time.Duration;
 /**
  * A client's bounds.
  *
- * @param timeout how long a request is retried. The default outlasts the longest time for which a
- *     shard may be offline. A row that comes in pieces has it once for all of them. While a server
- *     is overloaded, a request that would wait behind others for over half of it fails at once,
- *     with {@code OVERLOADED}. That becomes an eighth once the overload has lasted for a whole
- *     timeout, and is all of it just after an outage.
+ * @param timeout how long a request is retried. The default covers the 60 s within which a lost
+ *     server's shards are back, and 10 s to detect the loss. A row that comes in pieces has it once
+ *     for all of them. While a server is overloaded, a request that would wait behind others for
+ *     over half of it fails at once, with {@code OVERLOADED}. That becomes an eighth once the
+ *     overload has lasted for a whole timeout, and is all of it just after an outage.
  * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
  *     with {@code OVERLOADED}.
  * @param clusterId the only cluster that may be used, as {@code status} shows it, or 0 for the one

@@ -120,7 +120,8 @@ public final class OperationRequest {
   }
 
   /**
-   * Drops a table. {@link #undropTable} brings it back for a day, unless it is {@link #purging}.
+   * Drops a table. {@link #undropTable} brings it back for a day, unless it is {@link #purging} or
+   * room runs short.
    */
   public static OperationRequest dropTable(String table) {
     return new OperationRequest(on(table).setDropTable(DropTable.getDefaultInstance()));

@@ -15,7 +15,8 @@ abstract class UndoableCommand extends OperationCommand {
 
   @Option(
       names = "--purge",
-      description = "Free the space at once. Otherwise this can be undone for a day.")
+      description =
+          "Free the space at once. Otherwise this can be undone for a day, unless room runs short.")
   private boolean purge;
 
   abstract OperationRequest deletion();
