@@ -442,3 +442,6 @@ Since `458b18c3` they take it for a full one, as under a quota. So the judge was
 The seed does not repeat the faults, which also depend on timing. With a scratch copy of the dice that fills every disk, the old judge failed in the same words (seed 202504513), and the new one passed.
 
 The refusal is now allowed from the moment when a storm has filled a file node's disk and left under three racks untouched, until the cluster is whole again. It counts as no answer, as the wait did, so the 60 s still bound it. After such a storm every shard must take a write once more.
+## The time of an upload (CN8)
+
+The link in `SlowStampedPutTest` now tells the server how long the upload took, as the real transport does. The route in `SlowTransferTest` has a limit on arriving bytes, as a server's has, since only such routes are timed. No assertion was eased. Nobody else has checked this change.

@@ -9,7 +9,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
-| CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
@@ -67,7 +66,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BR1, BL1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
 | CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
-| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | open |
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
@@ -77,6 +75,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | fixed |
+| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed |
 | SD2, SD3 | [One machine's leap of both clocks was believed](one-leap-was-believed.md) | fixed |
 | BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |

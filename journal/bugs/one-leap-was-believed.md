@@ -41,3 +41,4 @@ This replaces the rule for the asker's own machine. Two machines that agree stil
 `LastAnchorsTest` has the second cause, and was seen to fail too.
 
 Other changes have since given the three seeds other faults, so that they pass even without the fix. We therefore ran them on `2e3b458a`: all three fail there, and all pass with the three mended classes laid over it.
+The seeds 710000 to 710149 pass at `0a51f6f8`.

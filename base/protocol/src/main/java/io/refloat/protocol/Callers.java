@@ -10,6 +10,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.refloat.protocol.security.AccessControl;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -17,6 +18,8 @@ import java.util.function.Supplier;
 /** What a handler can learn of the caller whose call its thread has just been handed. */
 public final class Callers {
   private static final Context.Key<Attributes> CONNECTION = Context.key("connection");
+  private static final Context.Key<Duration> UPLOAD =
+      Context.keyWithDefault("upload", Duration.ZERO);
 
   /** Lets handlers {@link #identify} their callers. */
   static final ServerInterceptor NOTING =
@@ -50,6 +53,19 @@ public final class Callers {
     Attributes connection = CONNECTION.get();
     Object address = connection == null ? null : connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
     return address == null ? new Object() : address;
+  }
+
+  /**
+   * The request has been on its way for at least so long. For a large one that is the time since
+   * its headers came, and for others zero.
+   */
+  public static Duration uploadTime() {
+    return UPLOAD.get();
+  }
+
+  /** Hands a request over, with its {@link #uploadTime}. */
+  public static void afterUpload(Duration took, Runnable handOver) {
+    Context.current().withValue(UPLOAD, took).run(handOver);
   }
 
   /** Makes something of a caller's hashes. */

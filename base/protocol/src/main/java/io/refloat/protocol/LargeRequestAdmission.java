@@ -147,16 +147,18 @@ final class LargeRequestAdmission<Q, R> implements ServerCallHandler<Q, R> {
 
   /** Holds its room until the handler has been given the request, or the call has ended. */
   private final class Arrival extends SimpleForwardingServerCallListener<Q> {
+    private final long sinceNanos;
     private @Nullable Claim claim;
 
     Arrival(ServerCall.Listener<Q> listener, Claim claim) {
       super(listener);
       this.claim = claim;
+      sinceNanos = claim.sinceNanos;
     }
 
     @Override
     public void onHalfClose() {
-      super.onHalfClose();
+      Callers.afterUpload(Duration.ofNanos(System.nanoTime() - sinceNanos), super::onHalfClose);
       release();
     }
 

@@ -34,8 +34,9 @@ class SlowTransferTest {
   private final Network.Listener port =
       server.listen(
           new Address("127.0.0.1", 0),
-          new Routes().add(DataGrpc.getScanMethod(), SlowTransferTest::answer));
+          new Routes().add(DataGrpc.getScanMethod(), BufferShares.ARRIVING, this::answer));
   private final ServerSocket link = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private volatile Duration uploadTime = Duration.ZERO;
 
   SlowTransferTest() throws IOException {
     environment.start("link", this::accept);
@@ -71,7 +72,12 @@ class SlowTransferTest {
 
   @Test
   void aLargeRequestGetsTheTimeThatItNeeds() {
+    long sent = environment.nanos();
     assertThat(transfer(LARGE, 1).join().getPackedRows().size()).isEqualTo(1);
+    assertThat(uploadTime).isBetween(PATIENCE.usual().dividedBy(2), environment.since(sent));
+
+    transfer(1, 1).join();
+    assertThat(uploadTime).as("of a call on a shared stream").isZero();
   }
 
   @Test
@@ -104,7 +110,8 @@ class SlowTransferTest {
         PATIENCE);
   }
 
-  private static CompletableFuture<ScanReply> answer(ScanRequest request) {
+  private CompletableFuture<ScanReply> answer(ScanRequest request) {
+    uploadTime = Callers.uploadTime();
     ByteString bytes = ByteString.copyFrom(new byte[request.getMaxRows()]);
     return bytes.isEmpty()
         ? new CompletableFuture<>()

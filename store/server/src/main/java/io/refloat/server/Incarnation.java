@@ -150,7 +150,8 @@ final class Incarnation {
             settings.timeouts());
     commands = new CommandHandler(shards, host, opener, settings.mostShards());
 
-    TimeMarks.start(shards, host, process.storage(), settings.timeouts());
+    TimeMarks.start(
+        shards, host, process.storage(), settings.timeouts(), process.network().version());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
     var lease =
         new ReadLease(

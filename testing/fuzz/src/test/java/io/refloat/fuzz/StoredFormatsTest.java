@@ -12,7 +12,7 @@ class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
     "EDIT,               10, eeb46b63",
-    "LOG_ENTRY,          10, 8f0377ed",
+    "LOG_ENTRY,          10, 32dc4e14",
     "BLOCK,              10, ca66ba06",
     "COLUMN_BLOCK,       10, c99480a8",
     "SORTED_FILE,        10, 066fd1d9",

@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.PeerVersion;
@@ -185,6 +186,7 @@ final class SimulatedNetwork implements Network {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final CompletableFuture<R> reply;
+    private final Duration uploadTime = Callers.uploadTime();
     private final long cluster = binding.id();
     private final PeerVersion callersVersion = PeerVersion.of(version);
 
@@ -282,7 +284,9 @@ final class SimulatedNetwork implements Network {
           @SuppressWarnings("unchecked") // the same method has the same types
           var typed = (Routes.Route<Q, R>) route;
           unanswered.add(delivery);
-          node.start(delivery.method.getFullMethodName(), () -> answer(typed, delivery));
+          node.start(
+              delivery.method.getFullMethodName(),
+              () -> Callers.afterUpload(delivery.uploadTime, () -> answer(typed, delivery)));
           return;
         }
       }

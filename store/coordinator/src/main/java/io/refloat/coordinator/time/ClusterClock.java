@@ -14,6 +14,7 @@ import io.refloat.environment.clock.ClockLimits;
 import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.environment.clock.TimeMark;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
@@ -217,6 +218,14 @@ final class ClusterClock {
     }
   }
 
+  /** Takes in the last mark in a dead server's log. */
+  void logged(TimeMark mark) {
+    if (undecided != null && mark.coldStarts() == vote.steps().coldStarts()) {
+      undecided.pass(clocks.monotonic());
+      undecided.reached(mark.runningMicros());
+    }
+  }
+
   /** The round has decided the running time. Returns what is due to be recorded. */
   Optional<TimeRecord> decided(Round round, Stakes stakes, boolean allFollowThePresentLine) {
     LocalClock.State now = anchored.now();
@@ -245,9 +254,14 @@ final class ClusterClock {
    * The round could not decide. Returns the record of a cold start, if it is time for one.
    *
    * @param awaitsAServer one that may know the time has neither answered nor been evicted
+   * @param awaitsALog one that may have a mark has not been read
    */
   Optional<TimeRecord> failed(
-      Round round, List<ClockReading> readings, Stakes stakes, boolean awaitsAServer) {
+      Round round,
+      List<ClockReading> readings,
+      Stakes stakes,
+      boolean awaitsAServer,
+      boolean awaitsALog) {
     LocalClock.State now = anchored.now();
     ColdStart spell = undecided;
     if (spell == null || round.asked().evenSince() != now.evenSince()) {
@@ -269,7 +283,7 @@ final class ClusterClock {
                 most.map(it -> it.offsetMicros() - vote.steps().shiftMicros()),
                 now.monotonic());
     Duration patience = timeouts.clockCatchUp();
-    if (awaitsAServer && !anchored.voices(readings).isEmpty()) {
+    if (anchored.voices(readings).isEmpty() ? awaitsALog : awaitsAServer) {
       patience = timeouts.giveUp().plus(timeouts.longestGrace());
     } else if (origin.mayHaveLostTime() && most.isEmpty()) {
       patience = timeouts.giveUp();

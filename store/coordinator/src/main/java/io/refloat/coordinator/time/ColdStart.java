@@ -58,9 +58,13 @@ final class ColdStart {
 
   /** Takes in the latest mark, or 0, as of a listing that was asked for at that moment. */
   void marked(long runningMicros, long askedAt) {
+    reached(runningMicros);
+    marksAskedAt = askedAt;
+  }
+
+  void reached(long runningMicros) {
     knownMicros = Math.max(knownMicros, runningMicros);
     carriedMicros = Math.max(carriedMicros, runningMicros);
-    marksAskedAt = askedAt;
   }
 
   /**

@@ -73,6 +73,7 @@ public final class Timekeeping {
   private final Term term;
   private final Host host;
   private final boolean trustClocks;
+  private final LoggedMarks loggedMarks;
 
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<IncarnationId, Long> stepsKnown = new HashMap<>();
@@ -91,6 +92,7 @@ public final class Timekeeping {
     this.term = term;
     this.host = host;
     this.trustClocks = trustClocks;
+    loggedMarks = new LoggedMarks(term, it -> clock().logged(it));
   }
 
   public void begin(ClusterState state) {
@@ -261,8 +263,10 @@ public final class Timekeeping {
             .anyMatch(
                 it -> state.servers().isLiving(it.incarnation()) && !names.contains(it.name()));
     clock().electorate().replaced(replacedMachines(state));
+    Stakes stakes = Stakes.in(state);
+    boolean awaitsALog = !stakes.ages().isEmpty() && (!loggedMarks.readAll(state) || awaitsAServer);
     clock()
-        .failed(round, result.readings(), Stakes.in(state), awaitsAServer)
+        .failed(round, result.readings(), stakes, awaitsAServer, awaitsALog)
         .ifPresent(
             coldStart -> {
               sharedAnchors = List.of();

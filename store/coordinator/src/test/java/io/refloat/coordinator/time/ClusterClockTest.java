@@ -343,7 +343,7 @@ class ClusterClockTest {
       if (clock.anchored().decide(readings, round.asked().monotonic(), peers, true).isPresent()) {
         due = clock.decided(round, stakes, false);
       } else {
-        due = clock.failed(round, readings, stakes, false);
+        due = clock.failed(round, readings, stakes, false, false);
         due.ifPresent(_ -> anchors.clear());
       }
       due.filter(_ -> !logIsStalled).ifPresent(this::store);

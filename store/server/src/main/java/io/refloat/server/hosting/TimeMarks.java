@@ -1,11 +1,16 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.VersionGate;
+import io.refloat.environment.clock.TimeMark;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +20,9 @@ import org.slf4j.LoggerFactory;
  * from the last record or mark, so these limit how late it makes expiry. No request waits for a
  * mark or needs one, since horizons keep an expired cell from coming back.
  *
- * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks.
+ * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks. A
+ * name needs the catalog, so while none can be made, the entries of this server's log carry the
+ * mark.
  */
 public final class TimeMarks {
   private static final Logger log = LoggerFactory.getLogger(TimeMarks.class);
@@ -26,45 +33,70 @@ public final class TimeMarks {
   private final Timeouts timeouts;
   private @Nullable StoragePath last;
 
+  // The log's own.
+  private Optional<TimeMark> forLog = Optional.empty();
+  private long forLogNanos;
+
   private TimeMarks(
       HostedShards shards, HostingContext host, SharedStorage storage, Timeouts timeouts) {
     this.shards = shards;
     this.host = host;
     this.storage = storage;
     this.timeouts = timeouts;
+    forLogNanos = host.lifetime().environment().nanos();
   }
 
   /** It runs until the incarnation ends. The coordinator's sweep removes the last mark. */
   public static void start(
-      HostedShards shards, HostingContext host, SharedStorage storage, Timeouts timeouts) {
-    host.lifetime().start("mark-time", new TimeMarks(shards, host, storage, timeouts)::run);
+      HostedShards shards,
+      HostingContext host,
+      SharedStorage storage,
+      Timeouts timeouts,
+      VersionGate version) {
+    var marks = new TimeMarks(shards, host, storage, timeouts);
+    host.lifetime().start("mark-time", marks::run);
+    host.log()
+        .markWith(() -> version.allows(ClusterVersion.V10) ? marks.forLog() : Optional.empty());
   }
 
   private void run() throws InterruptedException {
     while (!host.lifetime().isOver()) {
       host.lifetime().environment().sleep(timeouts.heartbeat());
       try {
-        markIfDue();
+        dueAfter(timeouts.clockMarking()).ifPresent(this::markByName);
       } catch (StorageException e) {
         log.debug("Cannot mark the time: {}", e.getMessage());
       }
     }
   }
 
-  private void markIfDue() {
+  /** Once a name is overdue. */
+  private Optional<TimeMark> forLog() {
+    long now = host.lifetime().environment().nanos();
+    if (now - forLogNanos >= timeouts.heartbeat().toNanos()) {
+      forLogNanos = now;
+      forLog = dueAfter(timeouts.clockCatchUp());
+    }
+    return forLog;
+  }
+
+  private Optional<TimeMark> dueAfter(Duration unrecorded) {
     long recorded = host.clock().durableMicros();
     ClusterInstant now = host.clock().confirmed();
     long running = now.micros() - now.steps().shiftMicros();
     if (recorded == 0
-        || running - recorded < timeouts.clockMarking().toNanos() / 1_000
+        || running - recorded < unrecorded.toNanos() / 1_000
         || shards.all().stream().noneMatch(shard -> shard.schema().limitsAge())) {
-      return;
+      return Optional.empty();
     }
-    long coldStarts = now.steps().coldStarts();
     long rounded = running - running % (timeouts.clockRecording().toNanos() / 1_000);
-    var mark = new StoragePath(StorageLayout.timeMark(coldStarts, rounded));
+    return Optional.of(new TimeMark(now.steps().coldStarts(), rounded));
+  }
+
+  private void markByName(TimeMark due) {
+    var mark = new StoragePath(StorageLayout.timeMark(due.coldStarts(), due.runningMicros()));
     storage.fenceLog(mark);
-    host.clock().marked(coldStarts, rounded);
+    host.clock().marked(due.coldStarts(), due.runningMicros());
     StoragePath earlier = last;
     last = mark;
     if (earlier != null) {

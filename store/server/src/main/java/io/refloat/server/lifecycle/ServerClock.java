@@ -18,6 +18,7 @@ import io.refloat.protocol.clock.Clocks;
 import io.refloat.protocol.control.ClockAnchor;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +123,12 @@ public final class ServerClock {
   public synchronized ClusterInstant agreed() {
     ClusterInstant expiry = expiry();
     return new ClusterInstant(Math.min(agreedMicros, expiry.micros()), expiry.steps());
+  }
+
+  /** How much of a time that has just passed cannot have been a leap. */
+  public long watchedMicrosOf(Duration passed) {
+    LocalClock.State now = anchored.now();
+    return Math.min(ClockLimits.micros(passed), now.monotonic() - now.evenSince());
   }
 
   public TimeSteps steps() {

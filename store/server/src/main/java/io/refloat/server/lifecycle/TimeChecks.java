@@ -9,6 +9,7 @@ import io.refloat.environment.clock.LocalClock;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -82,6 +83,16 @@ public final class TimeChecks {
   /** Whether clients should show their clocks, since no other machine does. */
   public boolean isAlone() {
     return clock.anchored().isAlone();
+  }
+
+  /** With its sender's clock carried on through the upload, which would pass for a lag. */
+  public WriteRequest asUploaded(WriteRequest request, Duration uploadTime) {
+    return uploadTime.isZero() || request.getWallMicros() == 0
+        ? request
+        : request.toBuilder()
+            .setWallMicros(
+                LongMath.saturatedAdd(request.getWallMicros(), clock.watchedMicrosOf(uploadTime)))
+            .build();
   }
 
   public Check ofRead(boolean limitsAge) {

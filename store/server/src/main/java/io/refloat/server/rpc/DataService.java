@@ -130,7 +130,7 @@ public final class DataService {
       reply = completedFuture(WriteHandler.refuse(request, RequestRefusals.NOT_HERE));
     } else {
       var tickets = request.getAcceptsParts() ? writeTickets : null;
-      var changes = desk.writes().of(request);
+      var changes = desk.writes().of(time.asUploaded(request, Callers.uploadTime()));
       reply =
           changes == null
               ? completedFuture(desk.writes().refuseAsHeldUp(request))

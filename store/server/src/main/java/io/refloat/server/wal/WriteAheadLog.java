@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.SerialTask;
 import io.refloat.environment.clock.ClockReading;
+import io.refloat.environment.clock.TimeMark;
 import io.refloat.server.lifecycle.Lifetime;
 import io.refloat.shard.Edit;
 import io.refloat.shard.file.LogEntryCodec;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,7 @@ public final class WriteAheadLog {
   private volatile Entry next = new Entry(new WalPosition(0, 0));
   private volatile @Nullable Acknowledged lastAcknowledged;
   private volatile long editsEnd;
+  private volatile Supplier<Optional<TimeMark>> marks = Optional::empty;
 
   /** How long appends have lately taken. One stall counts for too little to make the log slow. */
   private volatile long usualNanos;
@@ -124,6 +127,11 @@ public final class WriteAheadLog {
     if (!gathering) {
       steps.schedule();
     }
+  }
+
+  /** Each entry from now on carries the mark that is due. They are asked for one at a time. */
+  public void markWith(Supplier<Optional<TimeMark>> due) {
+    marks = due;
   }
 
   public GroupCommitTimer beat() {
@@ -299,13 +307,20 @@ public final class WriteAheadLog {
     var append = new Append(entry, environment.nanos(), edits, size, new CompletableFuture<>());
     inFlight.add(append);
     bytesInFlight += size;
-    writer
-        .append(mayCompress.getAsBoolean() ? codec.compress(bytes.array()) : bytes.array(), size)
+    append(bytes.array())
         .whenComplete(
             (_, failure) -> {
               append.failure().complete(Optional.ofNullable(failure));
               steps.schedule();
             });
+  }
+
+  private CompletableFuture<Long> append(byte[] edits) {
+    byte[] entry = mayCompress.getAsBoolean() ? codec.compress(edits) : edits;
+    TimeMark mark = marks.get().orElse(null);
+    return mark == null
+        ? writer.append(entry, edits.length)
+        : writer.append(mark.before(entry), TimeMark.BYTES + edits.length);
   }
 
   private void applyWhatIsDurable() {

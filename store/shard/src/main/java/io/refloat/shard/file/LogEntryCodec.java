@@ -1,5 +1,6 @@
 package io.refloat.shard.file;
 
+import io.refloat.environment.clock.TimeMark;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.model.CorruptDataException;
@@ -8,7 +9,7 @@ import net.jpountz.lz4.LZ4Exception;
 
 /**
  * Compresses the entries of a server's log. An entry is edits back to back, or else those as one
- * compressed block. No edit begins with a zero.
+ * compressed block. No edit begins with a zero. A {@link TimeMark} may come before either form.
  *
  * <pre>
  * compressed entry = 0, size of block, block, zeros
@@ -55,7 +56,8 @@ public final class LogEntryCodec {
   }
 
   /** The edits of an entry of either form. A damaged one is a {@link CorruptDataException}. */
-  public static byte[] editsOf(byte[] entry) {
+  public static byte[] editsOf(byte[] stored) {
+    byte[] entry = TimeMark.takenOff(stored);
     if (entry.length == 0 || entry[0] != 0) {
       return entry;
     }

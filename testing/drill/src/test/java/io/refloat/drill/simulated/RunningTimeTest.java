@@ -49,7 +49,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug(id = "CN10", failsWith = "a cell that expired unread")
   void timeThatWasServedButNotRecordedStillCountsAfterAFullStop() {
     run(
         3,
@@ -63,6 +62,29 @@ class RunningTimeTest {
           cluster.restartAfter(ofSeconds(1));
 
           assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
+        });
+  }
+
+  @Test
+  void soItDoesIfTheOwnerStaysAwayAndNoMoreThanThatCounts() {
+    run(
+        3,
+        ofMinutes(3),
+        cluster -> {
+          cluster.moveTo(cluster.machines.all.getLast());
+          cluster.put("r");
+          long written = cluster.simulation.driver().nanos();
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+          cluster.sleep(ofMinutes(2));
+          cluster.cutPower(ofSeconds(1));
+          cluster.start(ofHours(2), 0, 1);
+
+          cluster.sleep(ofSeconds(179).minus(cluster.simulation.driver().since(written)));
+          assertThat(cluster.has("r")).as("a young cell").isTrue();
+          cluster.sleep(ofSeconds(30));
+          assertThat(cluster.has("r")).as("an old cell").isFalse();
         });
   }
 

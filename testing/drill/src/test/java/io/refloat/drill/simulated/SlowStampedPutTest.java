@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -10,8 +11,8 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.RetryPatience;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.Network;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
@@ -30,12 +31,23 @@ class SlowStampedPutTest {
   }
 
   @Test
-  @KnownBug(id = "CN8", failsWith = "this client's clock is 16 s behind")
   void soDoesOneWithALimit() {
     assertTakenBy(Family.named("f").withMaxAge(Duration.ofDays(1)));
   }
 
+  @Test
+  void butTheUploadExcusesNoClockThatIsBehind() {
+    Family family = Family.named("f").withMaxAge(Duration.ofDays(1));
+
+    assertThatThrownBy(() -> assertTakenBy(family, Duration.ofSeconds(-12)))
+        .hasMessageContaining("this client's clock is 12 s behind");
+  }
+
   private static void assertTakenBy(Family family) {
+    assertTakenBy(family, Duration.ZERO);
+  }
+
+  private static void assertTakenBy(Family family, Duration clockAhead) {
     Simulation.run(
         1,
         simulation -> {
@@ -45,6 +57,7 @@ class SlowStampedPutTest {
               .admin()
               .run(OperationRequest.createTable("t", List.of(family), List.of()));
           SimulatedNode node = simulation.driver();
+          node.jumpClock(clockAhead);
           Table table = machines.clientOn(node, new ThinLink(node)).table("t");
           var value = ByteString.copyFrom(new byte[16_000 * BYTES_PER_MILLI]);
 
@@ -74,7 +87,8 @@ class SlowStampedPutTest {
         Address to, MethodDescriptor<Q, R> method, Q request, RetryPatience patience) {
       var sent = new CompletableFuture<Boolean>();
       int bytes = ((MessageLite) request).getSerializedSize();
-      node.after(Duration.ofMillis(bytes / BYTES_PER_MILLI), () -> sent.complete(true));
+      Duration took = Duration.ofMillis(bytes / BYTES_PER_MILLI);
+      node.after(took, () -> Callers.afterUpload(took, () -> sent.complete(true)));
       return sent.thenCompose(_ -> call(to, method, request, patience.usual()));
     }
   }

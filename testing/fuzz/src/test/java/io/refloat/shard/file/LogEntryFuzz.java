@@ -2,6 +2,7 @@ package io.refloat.shard.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.refloat.environment.clock.TimeMark;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.model.CorruptDataException;
@@ -30,6 +31,7 @@ public final class LogEntryFuzz implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
-    return List.of(new LogEntryCodec().compress("edits".repeat(500).getBytes(UTF_8)));
+    byte[] entry = new LogEntryCodec().compress("edits".repeat(500).getBytes(UTF_8));
+    return List.of(entry, new TimeMark(1, 2).before(entry));
   }
 }
