@@ -69,7 +69,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
-| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |
 
 ## Fixed
 
@@ -437,6 +436,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
+| CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |

@@ -1,6 +1,6 @@
-# A takeover renews the limit on keeping shards closed
+# A takeover renewed the limit on keeping shards closed
 
-Id: CO12. Status: open.
+Id: CO12. Status: fixed.
 
 Found by: an independent test of the core at `2e3b458a`, on real processes.
 
@@ -10,16 +10,22 @@ The coordinator was killed 40 s into the slow close of 16,000 shards. The first 
 
 ## Cause
 
-The limit of 45 s goes by the time in the step, which is only in memory.
+The limit of 45 s went by the time in the step, which was only in memory.
 
 ## Fix
 
-None yet. To roll back every close that a successor inherits would fail sound operations, so the step's start must be stored.
+From version 10 the engine records when a step first asked for its time, on the ledger's clock, and a successor counts on from there. That also covers an alteration's wait for a fence, and any operation's wait for its shards to reopen.
+
+| rejected, by reasoning | against |
+|---|---|
+| Roll back every close that a successor inherits | It would fail sound operations |
+| Store the start in each operation's value | Five kinds of operation go by that time, and each would need a format |
+| Count the time with no coordinator too | A restart of the cluster would roll back a close that had only just begun |
 
 ## Tests
 
-`BusyShardsTest.aTakeoverGivesNoMoreTimeToKeepShardsClosed` is expected to fail.
+`BusyShardsTest.aTakeoverGivesNoMoreTimeToKeepShardsClosed` was seen to fail without the fix. `StepsTest.theTimeInAStepOutlastsARestartButNotTheStep` takes the time through a snapshot.
 
 ## Cost
 
-None so far.
+A step that counts its time and waits logs 17 bytes more. The time with no active coordinator still adds to the 45 s.

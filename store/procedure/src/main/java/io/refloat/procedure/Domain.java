@@ -44,6 +44,11 @@ public interface Domain<S, C, E> {
     return true;
   }
 
+  /** False while a build that does not store {@link Step#elapsed} may have to read this state. */
+  default boolean mayStoreTimeInStep(S state) {
+    return true;
+  }
+
   /** Reads what {@link #writeSnapshot} wrote, from a buffered stream that ends where that did. */
   S readSnapshot(InputStream in) throws IOException;
 }

@@ -25,7 +25,10 @@ public interface Step<S, C, E> {
   /** As {@link View#timeOfDay}. */
   OptionalLong timeOfDay();
 
-  /** Since this step first asked. Remembering begins the count anew, and so does a restart. */
+  /**
+   * The time with an active process since this step first asked. Remembering begins the count anew.
+   * A restart does not, if {@link Domain#mayStoreTimeInStep}.
+   */
   Duration elapsed();
 
   /** Whether another procedure is live, and has turned back. */

@@ -82,6 +82,11 @@ public final class ClusterDomain implements Domain<ClusterState, ClusterChange, 
     return state.version().active().isAfter(ClusterVersion.V6);
   }
 
+  @Override
+  public boolean mayStoreTimeInStep(ClusterState state) {
+    return state.version().active().isAfter(ClusterVersion.V9);
+  }
+
   private void requireReadable(ClusterState state) {
     ClusterVersion active = state.version().active();
     if (active.isAfter(supported.newest())) {

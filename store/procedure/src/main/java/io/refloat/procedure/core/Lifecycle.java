@@ -16,6 +16,7 @@ import io.refloat.procedure.state.Transition.Ended;
 import io.refloat.procedure.state.Transition.Remembered;
 import io.refloat.procedure.state.Transition.Started;
 import io.refloat.procedure.state.Transition.Submitted;
+import io.refloat.procedure.state.Transition.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -236,6 +237,10 @@ final class Lifecycle<S, C, E> {
     }
     draft.effects.removeIf(effect -> !run.sent.add(effect));
     carryOut(run, draft);
+    if (run.countsTimeUnrecorded() && ledger.domain().mayStoreTimeInStep(ledger.state())) {
+      long counted = run.nanosInStep(agenda.in(Duration.ZERO));
+      recorder.record(new Timed(run.id(), ledger.clock() - counted));
+    }
   }
 
   private void carryOut(RunningProcedure<S, C, E> run, StepOutput<S, C, E> draft) {

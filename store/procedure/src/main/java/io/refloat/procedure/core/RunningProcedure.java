@@ -44,7 +44,8 @@ final class RunningProcedure<S, C, E> {
   /** Of the step that was done last. */
   String remark = "";
 
-  private OptionalLong inStepSince = OptionalLong.empty();
+  /** On this process's clock, which begins where the ledger's stood. */
+  private OptionalLong inStepSince;
 
   RunningProcedure(
       Progress progress,
@@ -55,6 +56,7 @@ final class RunningProcedure<S, C, E> {
     this.definition = definition;
     this.parent = parent;
     this.lockTable = lockTable;
+    this.inStepSince = progress.inStepSince();
   }
 
   ProcedureId id() {
@@ -98,6 +100,10 @@ final class RunningProcedure<S, C, E> {
   long nanosInStep(long now) {
     inStepSince = OptionalLong.of(inStepSince.orElse(now));
     return now - inStepSince.orElseThrow();
+  }
+
+  boolean countsTimeUnrecorded() {
+    return inStepSince.isPresent() && progress.inStepSince().isEmpty();
   }
 
   void remember(Definition<S, C, E> next) {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,6 +22,10 @@ import java.util.function.Consumer;
 public final class EngineSnapshotFormat {
   /** The engine's part is never in memory whole, beside the ledger that it is made from. */
   private static final int CHUNK_BYTES = 64 << 10;
+
+  // The flags of a step.
+  private static final int ACTED = 1;
+  private static final int TIMED = 2;
 
   private EngineSnapshotFormat() {}
 
@@ -91,7 +96,10 @@ public final class EngineSnapshotFormat {
     if (progress.locks != null) {
       out.locks(progress.locks);
     }
-    out.int32(progress.position).flag(progress.acted).flag(progress.joining);
+    out.int32(progress.position);
+    out.int8((progress.acted ? ACTED : 0) | (progress.inStepSince.isPresent() ? TIMED : 0));
+    progress.inStepSince.ifPresent(out::int64);
+    out.flag(progress.joining);
     out.optionalText(progress.childFailure).optionalText(progress.abortReason);
     out.optionalText(progress.fault).text(progress.submitter);
   }
@@ -100,7 +108,11 @@ public final class EngineSnapshotFormat {
     var progress = new Progress(TransitionFormat.readSubmitted(in));
     progress.locks = in.flag() ? in.locks() : null;
     progress.position = in.int32();
-    progress.acted = in.flag();
+    int flags = in.int8();
+    progress.acted = (flags & ACTED) != 0;
+    if ((flags & TIMED) != 0) {
+      progress.inStepSince = OptionalLong.of(in.int64());
+    }
     progress.joining = in.flag();
     progress.childFailure = in.optionalText();
     progress.abortReason = in.optionalText();

@@ -14,6 +14,7 @@ import io.refloat.procedure.state.Transition.Faulted;
 import io.refloat.procedure.state.Transition.Remembered;
 import io.refloat.procedure.state.Transition.Started;
 import io.refloat.procedure.state.Transition.Submitted;
+import io.refloat.procedure.state.Transition.Timed;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -102,6 +104,7 @@ public final class EngineState<S, C, E> {
         count(progress(id), 1);
       }
       case Acted(var id, var joining) -> progress(id).act(joining);
+      case Timed(var id, long since) -> progress(id).inStepSince = OptionalLong.of(since);
       case Advanced(var id) -> progress(id).advance();
       case Aborted(var id, var reason) -> progress(id).abort(reason);
       case Faulted(var id, var reason) -> progress(id).fault = reason;

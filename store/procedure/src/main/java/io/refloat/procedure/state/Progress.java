@@ -6,6 +6,7 @@ import io.refloat.procedure.state.Transition.Submitted;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Progress {
   @Nullable String childFailure;
   @Nullable String abortReason;
   @Nullable String fault;
+  OptionalLong inStepSince = OptionalLong.empty();
 
   Progress(Submitted submitted) {
     this.submitted = submitted;
@@ -76,7 +78,13 @@ public final class Progress {
     return fault;
   }
 
+  /** On the ledger's clock, if that step counts its time. */
+  public OptionalLong inStepSince() {
+    return inStepSince;
+  }
+
   void remember(byte[] value) {
+    inStepSince = OptionalLong.empty();
     Submitted old = submitted;
     submitted =
         new Submitted(
@@ -119,5 +127,6 @@ public final class Progress {
     joining = false;
     childFailure = null;
     fault = null;
+    inStepSince = OptionalLong.empty();
   }
 }

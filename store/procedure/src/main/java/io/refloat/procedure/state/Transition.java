@@ -40,6 +40,9 @@ public sealed interface Transition {
   /** Its step is not done, but has done something to undo, and may now wait for children. */
   record Acted(ProcedureId id, boolean joining) implements Transition {}
 
+  /** Its step has counted its time from this instant of the ledger's clock. */
+  record Timed(ProcedureId id, long since) implements Transition {}
+
   /** Its step, or that step's undo, is done. */
   record Advanced(ProcedureId id) implements Transition {}
 

@@ -11,6 +11,7 @@ import io.refloat.procedure.state.Transition.Faulted;
 import io.refloat.procedure.state.Transition.Remembered;
 import io.refloat.procedure.state.Transition.Started;
 import io.refloat.procedure.state.Transition.Submitted;
+import io.refloat.procedure.state.Transition.Timed;
 
 /** A transition is a tag and then its fields. A tag's layout never changes: add another tag. */
 final class TransitionFormat {
@@ -26,6 +27,7 @@ final class TransitionFormat {
   private static final int ENDED = 9;
   private static final int ATTRIBUTED = 10;
   private static final int SUBMITTED = 11;
+  private static final int TIMED = 12;
 
   // The flags of a submission.
   private static final int URGENT = 1;
@@ -41,6 +43,7 @@ final class TransitionFormat {
       case Started(var id, var locks) -> out.int8(STARTED).id(id).locks(locks);
       case Remembered(var id, var value) -> out.int8(REMEMBERED).id(id).bytes(value);
       case Acted(var id, var joining) -> out.int8(ACTED).id(id).flag(joining);
+      case Timed(var id, long since) -> out.int8(TIMED).id(id).int64(since);
       case Advanced(var id) -> out.int8(ADVANCED).id(id);
       case Aborted(var id, var reason) -> out.int8(ABORTED).id(id).text(reason);
       case Faulted(var id, var reason) -> out.int8(FAULTED).id(id).text(reason);
@@ -55,6 +58,7 @@ final class TransitionFormat {
       case STARTED -> new Started(in.id(), in.locks());
       case REMEMBERED -> new Remembered(in.id(), in.bytes());
       case ACTED -> new Acted(in.id(), in.flag());
+      case TIMED -> new Timed(in.id(), in.int64());
       case ADVANCED -> new Advanced(in.id());
       case ABORTED -> new Aborted(in.id(), in.text());
       case FAULTED -> new Faulted(in.id(), in.text());

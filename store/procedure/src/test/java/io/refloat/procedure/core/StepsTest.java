@@ -66,6 +66,24 @@ class StepsTest {
   }
 
   @Test
+  void theTimeInAStepOutlastsARestartButNotTheStep() {
+    Action<Lab, String, String> tenSeconds =
+        step ->
+            step.elapsed().toSeconds() < 10
+                ? step.waitFor("nothing", Duration.ofSeconds(1))
+                : step.change("waited").done();
+    bench.submit(Script.of(begin().step("a", tenSeconds, note("undo a")).commit("c", tenSeconds)));
+    bench.rig.runFor(Duration.ofSeconds(8));
+    bench.note("a record");
+    bench.restart();
+
+    bench.rig.runFor(Duration.ofSeconds(4));
+    assertThat(bench.notes()).containsExactly("a record", "waited");
+    bench.restart();
+    assertThat(bench.notes()).containsExactly("a record", "waited");
+  }
+
+  @Test
   void aBugBeforeTheCommitPointRollsBack() {
     ProcedureId id =
         bench.submit(
