@@ -31,6 +31,9 @@ final class Handovers {
   /** A truncation closes all of a table's shards, minutes after it has flushed the first. */
   private static final long MORE_FOR_LARGE_TABLES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** No undo keeps what these hand over, so this much is always free again within seconds. */
+  private static final long MORE_FOR_MOVES = 4 << 20;
+
   private final Term term;
   private final Map<ShardId, Effect.ExpectHandover> expected = new HashMap<>();
 
@@ -68,9 +71,13 @@ final class Handovers {
     TableState table = state.table(shard.table());
     if (state.handsOverAtAnyClose()) {
       long forTable = (long) table.shards().size() * Limits.MAX_HANDOVER_BYTES;
+      long more =
+          expected.containsKey(shard.id())
+              ? MORE_FOR_LARGE_TABLES + MORE_FOR_MOVES
+              : Math.min(forTable, MORE_FOR_LARGE_TABLES);
       return shard.goal() instanceof TargetState.Closed
           && table.stage() == TableState.Stage.SERVING
-          && state.handoverBytes() < MOST_BYTES_KEPT + Math.min(forTable, MORE_FOR_LARGE_TABLES);
+          && state.handoverBytes() < MOST_BYTES_KEPT + more;
     }
     return expected.containsKey(shard.id())
         && state.handoverBytes() < MOST_BYTES_KEPT

@@ -9,15 +9,19 @@ import static io.refloat.client.OperationRequest.dropTable;
 import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.flushTable;
 import static io.refloat.client.OperationRequest.restoreSnapshot;
+import static io.refloat.client.OperationRequest.splitShard;
+import static io.refloat.client.OperationRequest.truncateTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.stage.Session;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
@@ -131,7 +135,6 @@ class BusyShardsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "CO12", failsWith = "[closed after a minute]")
   void aTakeoverGivesNoMoreTimeToKeepShardsClosed() {
     run(
         it -> {
@@ -148,6 +151,51 @@ class BusyShardsTest extends SnapshotTestCase {
 
           assertThat(Admin.hasEnded(it.admin().operation(id))).as("closed after a minute").isTrue();
         });
+  }
+
+  @Test
+  void undoSnapshotsLeaveRoomForTheLastEditsOfASplit() {
+    run(
+        it -> {
+          fillTheAllowance(it);
+
+          assertThat(pauseOf(it, splitShard("t", copyFromUtf8("3"))))
+              .isLessThan(Duration.ofSeconds(1));
+        });
+  }
+
+  @Test
+  @KnownBug(id = "RV4", failsWith = "[the pause]")
+  void andForThoseOfAFurtherTruncation() {
+    run(
+        it -> {
+          fillTheAllowance(it);
+
+          assertThat(pauseOf(it, truncateTable("t")))
+              .as("the pause")
+              .isLessThan(Duration.ofSeconds(1));
+        });
+  }
+
+  private static void fillTheAllowance(Session session) throws InterruptedException {
+    session.delayFiles(Duration.ofSeconds(2));
+    assertThat(pauseOf(session, truncateTable("t"))).isLessThan(Duration.ofSeconds(1));
+    for (int i = 0; i < 180; i++) {
+      var _ = pauseOf(session, truncateTable("t"));
+    }
+  }
+
+  /** How long the operation outlasts its flush of 2 s, during which a shard takes 100 KB. */
+  private static Duration pauseOf(Session session, OperationRequest request)
+      throws InterruptedException {
+    session.run(flushTable("t"));
+    session.put("t", "1");
+    long id = session.admin().submit(request);
+    Duration flushed = session.cluster().simulation.elapsed().plusSeconds(2);
+    session.cluster().sleep(Duration.ofSeconds(1));
+    session.table("t").write(RowChange.of("2").put("f", "q", "v".repeat(100_000)));
+    assertThat(session.admin().await(id).getState()).isEqualTo(Operation.State.COMPLETED);
+    return session.cluster().simulation.elapsed().minus(flushed);
   }
 
   @Test
