@@ -16,7 +16,9 @@ To store each range once for all families and snapshots would allow more undos. 
 
 An independent test of that change found that every later undo then took one of the 100 places (BL1), since the table's whole list was compared with the snapshot's shortened one. Both are now cut to the range first. `laterUndosThatCrossNoChangeOfLimitsAreNotCounted` was seen to fail.
 
-**What is left.** A family still takes at most 100 ranges, since a read looks at each for every column. To lift that, ranges would have to be retired once their files are rewritten, which the coordinator cannot tell. `anyNumberOfRangesReturnPastARaisedLimit` is expected to fail.
+**The limit of 100 is gone.** A family took at most 100 ranges, since a read looked at each for every column. `ReturnedRanges` now finds a row's by a binary search. `anyNumberOfRangesReturnPastARaisedLimit` was seen to fail.
+
+**What is left.** The 6 MiB are never given back while the table lives. That is tens of thousands of short ranges of one family. Ranges would have to be retired once their files are rewritten, which the coordinator cannot tell. `howeverManyFamiliesAndHoweverLongTheirKeys` is expected to fail.
 
 **Test.** `ChangedLimitsTest.undosPastARaisedLimitAreRefusedBeforeTheyFillTheCoordinator` was seen to fail. The added weight has no test of its own.
 

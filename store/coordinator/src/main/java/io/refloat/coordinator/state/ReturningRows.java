@@ -8,9 +8,6 @@ import java.util.stream.Stream;
 
 /** How the rows of a snapshot of a range fit their table, which may have been altered since. */
 public record ReturningRows(ClusterState state, Snapshot snapshot) {
-  /** A read may look at each of them for every column. */
-  private static final int MOST_RANGES = 100;
-
   /** For all schemas together. One is logged as one record, and all are in the state's image. */
   private static final long MOST_BYTES = 6 << 20;
 
@@ -31,18 +28,12 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
     if (needOwnLimits() && ClusterVersion.V9.isAfter(state.version().active())) {
       return Optional.of("a limit has been raised, and the cluster is not yet at version 9");
     }
-    TableDescriptor after = schema();
-    if (needOwnLimits() && bytesOfAllRangesWith(after) > MOST_BYTES) {
+    if (needOwnLimits() && bytesOfAllRangesWith(schema()) > MOST_BYTES) {
       return Optional.of(
           "a limit has been raised, and the cluster has no room for more ranges that return past"
               + " one (the snapshots of earlier undos take some)");
     }
-    return after.families().stream().anyMatch(it -> it.returned().size() > MOST_RANGES)
-        ? Optional.of(
-            "a limit has been raised, and "
-                + MOST_RANGES
-                + " ranges have returned past one already")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   /** The table's, once they are back. */

@@ -23,6 +23,7 @@ import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.ReturnedRanges;
 import io.refloat.shard.model.ReturnedRows;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.Locator;
@@ -176,7 +177,7 @@ public final class ControlWire {
         family.getMaxVersions(),
         family.getMaxAgeMicros(),
         former,
-        List.copyOf(returned),
+        new ReturnedRanges(returned),
         inherited,
         List.of());
   }

@@ -115,7 +115,7 @@ public final class VersionFilter {
   }
 
   private void followRowOf(StoredCell put) {
-    if (lastTimestamp < 0 && !family.returned().isEmpty()) {
+    if (lastTimestamp < 0 && !family.returned().all().isEmpty()) {
       former = family.formerOf(put.array(), put.rowFrom(), put.rowTo());
       ahead = ahead.length == former.size() + 1 ? ahead : new int[former.size() + 1];
     }

@@ -73,7 +73,7 @@ public record Garbage(Schema schema, ClusterInstant agreed) {
         || isPast(put, family.maxVersions(), family.oldestKept(agreed))
         || (wasHiddenBy(family.former(), put)
             // A sample does not say which row it is from.
-            && family.returned().stream().allMatch(it -> wasHiddenBy(it.former(), put)));
+            && family.returned().histories().stream().allMatch(it -> wasHiddenBy(it, put)));
   }
 
   private static boolean wasHiddenBy(List<FormerLimits> former, FileSummary.SampledPut put) {

@@ -93,7 +93,7 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
       return Stream.empty();
     }
     List<Horizon> parts = List.of(horizon);
-    for (ReturnedRows returned : family.returned()) {
+    for (ReturnedRows returned : family.returned().all()) {
       parts = parts.stream().flatMap(it -> it.sparing(returned)).toList();
     }
     return parts.stream();

@@ -10,7 +10,7 @@ import java.util.List;
  * @param id not negative, and never used again within its table
  * @param maxAgeMicros 0 keeps cells for ever
  * @param former the limits that were raised, oldest first
- * @param returned rows that have other former limits. The last that has a row counts
+ * @param returned rows that have other former limits
  * @param lags of the writers of one shard, for which its limits on age wait
  */
 public record FamilySpec(
@@ -19,13 +19,21 @@ public record FamilySpec(
     int maxVersions,
     long maxAgeMicros,
     List<FormerLimits> former,
-    List<ReturnedRows> returned,
+    ReturnedRanges returned,
     InheritedSteps inherited,
     List<WriterLag> lags) {
   /** One that goes by its own cluster's time alone. */
   public FamilySpec(
       int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
-    this(id, name, maxVersions, maxAgeMicros, former, List.of(), InheritedSteps.NONE, List.of());
+    this(
+        id,
+        name,
+        maxVersions,
+        maxAgeMicros,
+        former,
+        ReturnedRanges.NONE,
+        InheritedSteps.NONE,
+        List.of());
   }
 
   /** A family whose limits have never been raised. */
@@ -77,12 +85,8 @@ public record FamilySpec(
 
   /** The former limits of the row with this key. */
   public List<FormerLimits> formerOf(byte[] bytes, int from, int to) {
-    for (int i = returned.size() - 1; i >= 0; i--) {
-      if (returned.get(i).rows().contains(bytes, from, to)) {
-        return returned.get(i).former();
-      }
-    }
-    return former;
+    ReturnedRows rows = returned.holding(bytes, from, to);
+    return rows == null ? former : rows.former();
   }
 
   /** Leaves out those that no limit has followed, so that a slow writer changes no read's plan. */

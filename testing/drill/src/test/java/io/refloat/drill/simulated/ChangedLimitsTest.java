@@ -147,7 +147,7 @@ class ChangedLimitsTest extends SnapshotTestCase {
         });
   }
 
-  /** Each of these ranges adds 0.8 MB to the schema, and each undo keeps the schema before it. */
+  /** Each of these ranges adds 0.8 MB to the schema, which a snapshot of the table keeps too. */
   @Test
   void undosPastARaisedLimitAreRefusedBeforeTheyFillTheCoordinator() {
     run(
@@ -190,9 +190,14 @@ class ChangedLimitsTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "BR1", failsWith = "ranges have returned past one already")
   void anyNumberOfRangesReturnPastARaisedLimit() {
     undoPastARaisedLimit(1, 1, 101);
+  }
+
+  @Test
+  @KnownBug(id = "BR1", failsWith = "no room for more ranges")
+  void howeverManyFamiliesAndHoweverLongTheirKeys() {
+    undoPastARaisedLimit(100, 4_000, 5);
   }
 
   @Test
