@@ -24,7 +24,7 @@ A second test, at `2e3b458a`, read the same mistake in three more places. Tests 
 | UN2 | With four file nodes or more the sum was divided by three, though one roomy node takes only one copy | The nodes other than the roomiest must take two copies, and those other than the two roomiest one |
 | UN3 | Restores that ran together were each admitted against the same room | `RoomClaims` subtracts what the others have yet to copy |
 
-The file service's estimate still ignores racks. Claims are not stored, so a restore that is admitted just after a takeover may miss that of one which is still reading its manifest.
+The file service's estimate still ignores racks. Claims were [at first not stored](successor-forgot-a-restores-room.md).
 
 ## Tests
 

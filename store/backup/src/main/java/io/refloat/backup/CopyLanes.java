@@ -1,19 +1,25 @@
 package io.refloat.backup;
 
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.protocol.backup.CopyFilesRequest;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 
 /**
- * Limits how many files a server copies at once, in order of arrival. A copy to a place that hangs
- * cannot be ended, so while all stand still, a place that has no lane gets an extra one.
+ * Limits how many files a server copies at once. The operation with the fewest lanes goes first,
+ * and one that has long had none takes one from another that has several. A copy to a place that
+ * hangs cannot be ended, so while all stand still, a place that has no lane gets an extra one.
  * Thread-safe.
  */
 final class CopyLanes {
   private static final Duration STILL_AFTER = Duration.ofSeconds(5);
+  private static final Duration RECALL_AFTER = Duration.ofSeconds(5);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   private final int limit;
@@ -28,16 +34,27 @@ final class CopyLanes {
 
   /** The right to copy one file. */
   final class Lane implements AutoCloseable {
-    private final String place;
+    private final CopyFilesRequest operation;
     private final Signal granted = new Signal(environment);
     private volatile long movedNanos;
+    private volatile boolean isRecalled;
+    private Deadline patience = Deadline.after(environment, RECALL_AFTER);
 
-    private Lane(String place) {
-      this.place = place;
+    private Lane(CopyFilesRequest operation) {
+      this.operation = operation;
     }
 
+    /** Ends the copy by throwing, once the lane {@link #isRecalled}. */
     void moved() {
       movedNanos = environment.nanos();
+      if (isRecalled) {
+        throw new CancellationException("another operation needs this lane");
+      }
+    }
+
+    /** Whether its file is to be begun again, in another lane. */
+    boolean isRecalled() {
+      return isRecalled;
     }
 
     private boolean standsStill() {
@@ -50,15 +67,16 @@ final class CopyLanes {
     }
   }
 
-  /** Waits for its turn. */
-  Lane take(String place) throws InterruptedIOException {
-    var lane = new Lane(place);
+  /** Waits for its turn. An operation is known by what its batches have in common. */
+  Lane take(CopyFilesRequest operation) throws InterruptedIOException {
+    var lane = new Lane(operation);
     synchronized (this) {
       waiting.add(lane);
     }
     try {
       do {
         grant();
+        recallFor(lane);
       } while (!lane.granted.await(LOOK_EVERY));
       return lane;
     } catch (InterruptedException _) {
@@ -75,8 +93,9 @@ final class CopyLanes {
   }
 
   private synchronized void grant() {
-    for (Lane lane : List.copyOf(waiting)) {
-      if (hasRoomFor(lane.place)) {
+    var neediest = Comparator.comparingInt((Lane it) -> sameOperation(taken, it).size());
+    for (Lane lane : waiting.stream().sorted(neediest).toList()) {
+      if (hasRoomFor(lane.operation.getWhere())) {
         waiting.remove(lane);
         taken.add(lane);
         lane.moved();
@@ -85,9 +104,27 @@ final class CopyLanes {
     }
   }
 
+  /** The latest loses the least. An operation keeps its earliest lane, so each one gets on. */
+  private synchronized void recallFor(Lane lane) {
+    if (lane.patience.hasPassed()
+        && sameOperation(waiting, lane).indexOf(lane) == 0
+        && sameOperation(taken, lane).isEmpty()) {
+      lane.patience = Deadline.after(environment, RECALL_AFTER);
+      List<Lane> staying = taken.stream().filter(it -> !it.isRecalled).toList();
+      staying.reversed().stream()
+          .filter(it -> sameOperation(staying, it).size() > 1)
+          .findFirst()
+          .ifPresent(it -> it.isRecalled = true);
+    }
+  }
+
+  private static List<Lane> sameOperation(List<Lane> lanes, Lane lane) {
+    return lanes.stream().filter(it -> it.operation.equals(lane.operation)).toList();
+  }
+
   /** No place gets every lane, so that one which hangs or crawls costs the others no wait. */
   private boolean hasRoomFor(String place) {
-    long own = taken.stream().filter(it -> it.place.equals(place)).count();
+    long own = taken.stream().filter(it -> it.operation.getWhere().equals(place)).count();
     return taken.size() < limit
         ? own < limit - 1
         : own == 0 && taken.stream().allMatch(Lane::standsStill);

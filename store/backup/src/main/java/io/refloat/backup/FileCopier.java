@@ -101,19 +101,17 @@ public final class FileCopier {
     try (BackupRepository repository = new BackupLocation(request.getWhere()).open()) {
       repository.requireBegun(id);
       var madeAt = new ClusterVersion(repository.header(id).getClusterVersion());
+      CopyFilesRequest operation = request.toBuilder().clearFiles().build();
       Throttle own =
-          paces.computeIfAbsent(
-              request.toBuilder().clearFiles().build(),
-              _ -> new Throttle(environment, Duration.ZERO));
+          paces.computeIfAbsent(operation, _ -> new Throttle(environment, Duration.ZERO));
+      IntConsumer pace = bytes -> pace(request, own, bytes);
       reply.addAllFiles(
           copyEach(
+              operation,
               request.getFilesList(),
-              file -> {
-                try (CopyLanes.Lane lane = lanes.take(request.getWhere())) {
-                  IntConsumer pace = bytes -> pace(request, own, bytes);
-                  var copy = new FileCopy(storage, repository, id, pace.andThen(_ -> lane.moved()));
-                  return request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt);
-                }
+              (file, lane) -> {
+                var copy = new FileCopy(storage, repository, id, pace.andThen(_ -> lane.moved()));
+                return request.getRestore() ? copy.restore(file) : copy.backUp(file, madeAt);
               }));
     } catch (IOException | RuntimeException e) {
       Status status = BackupException.mayPass(e) ? Status.UNAVAILABLE : Status.FAILED_PRECONDITION;
@@ -123,13 +121,29 @@ public final class FileCopier {
   }
 
   private interface Copy {
-    BackupFile of(BackupFile file) throws IOException;
+    BackupFile of(BackupFile file, CopyLanes.Lane lane) throws IOException;
+  }
+
+  private BackupFile copyInLane(CopyFilesRequest operation, BackupFile file, Copy copy)
+      throws IOException {
+    while (true) {
+      CopyLanes.Lane lane = lanes.take(operation);
+      try (lane) {
+        return copy.of(file, lane);
+      } catch (IOException | RuntimeException e) {
+        // A store may have wrapped what the lane threw.
+        if (!lane.isRecalled()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**
    * A small file costs mostly round trips and syncs. Returns or throws once every copy has ended.
    */
-  private List<BackupFile> copyEach(List<BackupFile> files, Copy copy) throws IOException {
+  private List<BackupFile> copyEach(CopyFilesRequest operation, List<BackupFile> files, Copy copy)
+      throws IOException {
     var copied = new BackupFile[files.size()];
     var next = new AtomicInteger();
     var failure = new AtomicReference<@Nullable Exception>();
@@ -137,7 +151,7 @@ public final class FileCopier {
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < copied.length; ) {
-              copied[i] = copy.of(files.get(i));
+              copied[i] = copyInLane(operation, files.get(i), copy);
             }
           } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);

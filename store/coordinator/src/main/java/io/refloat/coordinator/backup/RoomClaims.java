@@ -6,7 +6,7 @@ import io.refloat.coordinator.state.Transfer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Keeps a term's restores from being admitted against the same free room. Thread-safe. */
+/** Keeps restores from being admitted against the same free room. Thread-safe. */
 final class RoomClaims {
   /** The size of each restore that has been admitted, by its operation. */
   private final Map<Long, Long> sizes = new HashMap<>();
@@ -34,8 +34,7 @@ final class RoomClaims {
     }
   }
 
-  /** Also for a restore that an earlier coordinator has admitted. Idempotent. */
-  synchronized void claim(long operation, long bytes) {
+  private void claim(long operation, long bytes) {
     if (sizes.putIfAbsent(operation, bytes) == null) {
       everClaimed += bytes;
     }
@@ -43,6 +42,10 @@ final class RoomClaims {
 
   /** How much of all that was ever claimed has been copied, or given up. */
   private synchronized long settledIn(ClusterState state, long asker) {
+    // An earlier coordinator may have admitted them.
+    state.transfers().stream()
+        .filter(it -> it.bytes() > 0)
+        .forEach(it -> claim(it.operation(), it.bytes()));
     sizes.keySet().removeIf(it -> it == asker || state.transfer(it).isEmpty());
     long settled = everClaimed;
     for (var claim : sizes.entrySet()) {

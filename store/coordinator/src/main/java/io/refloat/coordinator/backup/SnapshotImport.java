@@ -27,18 +27,17 @@ record SnapshotImport(TransferContext context, BackupRepository repository, Room
     BackupId id = known.attempt().isEmpty() ? find() : context.idOf(known);
     BackupManifest manifest = repository.manifest(id);
     // Before its epoch is believed.
-    var _ = RestoredManifest.of(manifest, context.order().snapshot(), AssignmentEpoch.NONE);
+    var unplaced = RestoredManifest.of(manifest, context.order().snapshot(), AssignmentEpoch.NONE);
+    long bytes = CopyDispatcher.bytesOf(unplaced.files());
     AssignmentEpoch epoch =
         context
             .update(
                 (state, now) ->
                     now.attempt().isEmpty()
-                        ? now.withAttempt(id.attempt(), admit(state, manifest))
-                        : now)
+                        ? now.claiming(bytes).withAttempt(id.attempt(), admit(state, manifest))
+                        : now.claiming(bytes))
             .epoch();
-
     var restored = RestoredManifest.of(manifest, context.order().snapshot(), epoch);
-    claims.claim(context.operation(), CopyDispatcher.bytesOf(restored.files()));
     context.copy(id, restored.files());
     record(restored.head(), restored.parts(), epoch);
   }

@@ -24,6 +24,7 @@ final class TransferCodec {
             .setStage(StoredTransfer.Stage.valueOf(transfer.stage().name()))
             .setAttempt(transfer.attempt())
             .setEpoch(transfer.epoch().value())
+            .setBytes(transfer.bytes())
             .setPercent(transfer.percent())
             .setFailure(transfer.failure());
     out.bytes(stored.build().toByteArray());
@@ -44,6 +45,7 @@ final class TransferCodec {
         stage,
         stored.getAttempt(),
         new AssignmentEpoch(stored.getEpoch()),
+        stored.getBytes(),
         stored.getPercent(),
         stored.getFailure());
   }

@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.Waker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ public final class ClusterState {
   private OperatorSettings directives = OperatorSettings.NONE;
   private TimeRecord time = TimeRecord.NONE;
   private Supplier<Optional<ClusterInstant>> presentTime = Optional::empty;
+  private BiPredicate<TableState, Duration> awaitsRoom = (_, _) -> false;
   private ClusterHistory history = ClusterHistory.NONE;
   private VersionRecord version = VersionRecord.NONE;
   private long lastTable;
@@ -177,6 +180,18 @@ public final class ClusterState {
     presentTime = clock;
   }
 
+  /**
+   * Whether disks have no room for the table's flush at that instant of the engine's clock, though
+   * undo does not give way to that. Not logged either.
+   */
+  public boolean awaitsRoomToFlush(TableState table, Duration now) {
+    return awaitsRoom.test(table, now);
+  }
+
+  public void readRoomFrom(BiPredicate<TableState, Duration> source) {
+    awaitsRoom = source;
+  }
+
   private void record(ClusterHistory news) {
     history = history.with(news);
     for (ClusterHistory.Detection detection : news.detections()) {
@@ -211,6 +226,10 @@ public final class ClusterState {
 
   public Optional<Transfer> transfer(long operation) {
     return Optional.ofNullable(transfers.get(operation));
+  }
+
+  public Collection<Transfer> transfers() {
+    return Collections.unmodifiableCollection(transfers.values());
   }
 
   public Optional<StagedLoad> load(long id) {

@@ -5,6 +5,8 @@ package io.refloat.coordinator.state;
  *
  * @param attempt the backup's, or empty until that is settled
  * @param epoch that of the folder into which a restore copies, which the sweep leaves alone
+ * @param bytes those for which a restore has been admitted; 0 if an older coordinator has dropped
+ *     them
  * @param failure empty, unless a coordinator of version 8 or before recorded why it will cancel it
  */
 public record Transfer(
@@ -12,6 +14,7 @@ public record Transfer(
     Stage stage,
     String attempt,
     AssignmentEpoch epoch,
+    long bytes,
     int percent,
     String failure) {
   /** A backup's header is stored before it leaves {@code NEW}, and never again. */
@@ -25,14 +28,18 @@ public record Transfer(
   public record Key(long operation) {}
 
   public static Transfer of(long operation) {
-    return new Transfer(operation, Stage.NEW, "", AssignmentEpoch.NONE, 0, "");
+    return new Transfer(operation, Stage.NEW, "", AssignmentEpoch.NONE, 0, 0, "");
   }
 
   public Transfer withAttempt(String settled, AssignmentEpoch folder) {
-    return new Transfer(operation, stage, settled, folder, percent, failure);
+    return new Transfer(operation, stage, settled, folder, bytes, percent, failure);
+  }
+
+  public Transfer claiming(long room) {
+    return new Transfer(operation, stage, attempt, epoch, room, percent, failure);
   }
 
   public Transfer at(Stage next, int percentDone) {
-    return new Transfer(operation, next, attempt, epoch, percentDone, failure);
+    return new Transfer(operation, next, attempt, epoch, bytes, percentDone, failure);
   }
 }

@@ -9,12 +9,17 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +27,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What backups and restores may take of a cluster's memory, disks and time. */
 class BackupLimitsTest {
@@ -52,6 +59,47 @@ class BackupLimitsTest {
           long start = cluster.simulation.driver().nanos();
           admin.run(restore());
           assertThat(cluster.simulation.driver().since(start)).isLessThan(Duration.ofSeconds(20));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p q", ". ."})
+  void slowBackupsOfLargeFilesShareTheirLanes(String places) {
+    PlainCluster.run(
+        cluster -> {
+          List.of("server-2", "server-3").forEach(cluster::kill);
+          cluster.await("one server is left", () -> cluster.liveServers().size() == 1);
+          Admin admin = fill(cluster, "t", 1, 10, 100);
+          admin.run(backUp());
+          fill(cluster, "large", 4, 48, 1 << 20).run(OperationRequest.compactTable("large"));
+          var crawl = new Faults.Fate.Succeed(Duration.ofSeconds(4), Duration.ZERO);
+          cluster.serverFaults =
+              (call, name) ->
+                  call == Faults.Call.READ_FILE
+                          && cluster.storage.openFile(new StoragePath(name)).length() > 1 << 20
+                      ? crawl
+                      : Faults.Fate.PROMPT;
+          var slow = new LinkedHashMap<Long, OperationRequest>();
+          for (String place : places.split(" ", -1)) {
+            String name = "slow" + slow.size();
+            String folder = where.resolve(place).normalize().toString();
+            slow.put(
+                admin.submit(createBackup("large", name, folder)),
+                restoreBackup(name, folder, name));
+          }
+          cluster.sleep(Duration.ofSeconds(10));
+          long start = cluster.simulation.driver().nanos();
+
+          admin.run(restore());
+
+          assertThat(cluster.simulation.driver().since(start)).isLessThan(Duration.ofSeconds(20));
+          cluster.serverFaults = Faults.NONE;
+          slow.forEach(
+              (id, itsRestore) -> {
+                assertThat(admin.await(id).getState()).isEqualTo(Operation.State.COMPLETED);
+                admin.run(itsRestore);
+              });
+          assertThat(cluster.client.table("slow0").scan(Scan.all()).stream().count()).isEqualTo(48);
         });
   }
 
@@ -88,6 +136,39 @@ class BackupLimitsTest {
               .satisfiesExactlyInAnyOrder(
                   it -> assertThat(it).contains("COMPLETED"),
                   it -> assertThat(it).contains("storage has room for"));
+        });
+  }
+
+  @Test
+  void norByASuccessorThatCannotReadTheManifestOfTheFirstAtOnce() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 24, 120, 100_000);
+          admin.run(backUp());
+          Path manifest;
+          try (Stream<Path> all = Files.walk(where)) {
+            manifest =
+                all.filter(it -> it.toString().contains("manifest") && Files.isRegularFile(it))
+                    .findAny()
+                    .orElseThrow();
+          }
+          String other = where.resolve("other").toString();
+          admin.run(createBackup("t", "b", other));
+          cluster.sleep(Duration.ofSeconds(30));
+          cluster.storage.setCapacity(100 << 20);
+          cluster.storage.leaveFree(40 << 20);
+          long first = admin.submit(restore().withCopyRate(64 << 10));
+          cluster.sleep(Duration.ofSeconds(1));
+          cluster.kill(PlainCluster.COORDINATOR.host());
+          Path aside = Files.move(manifest, where.resolve("aside"));
+          Files.createDirectory(manifest);
+          cluster.startCoordinator(cluster.storage);
+
+          assertThatThrownBy(() -> admin.run(restoreBackup("b", other, "r2")))
+              .hasMessageContaining("beside the restores that are running");
+
+          Files.move(aside, manifest, StandardCopyOption.REPLACE_EXISTING);
+          assertThat(admin.await(first).getState()).isEqualTo(Operation.State.COMPLETED);
         });
   }
 
