@@ -1,6 +1,6 @@
 # A second try denied what the first had done
 
-Id: SN3, RC1, UP3. Status: fixed.
+Id: SN3, RC1, UP3, part of N12. Status: fixed.
 
 Found by: independent tests of bulk loads, of recorded requests and of upgrades at `67bf8071`, on real processes.
 
@@ -18,12 +18,13 @@ A failure that came before the token was looked at was taken to speak for every 
 
 Once a commit may have happened, a later one only sends the same request, and any failure that is not its outcome has an unknown effect. So has a refusal of unknown fields at a second try. A coordinator that cannot parse a request now looks its token up before it refuses.
 
-At version 5 the command line refuses a confirmed drop or alteration without `--purge`. The coordinator does not, since clients of that version have no way to ask for a purge. So a program's drop is still final there. That part of N12 is open, and `UndoAndRoomTest` has its expected failure.
+Below version 6 the client refuses a drop that does not purge, and marks such an alteration as one that must keep its cells (`UndoCheck`). At first only the command line did so, and a program's drop stayed final (N12). The coordinator cannot refuse, since clients of that version have no way to ask for a purge. So an older client's drop is final there, as its manual says.
 
 ## Tests
 
-`LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsAnOlderCoordinatorsRefusalOfAField` were seen to fail without the fix. `StoredClusterTest` tries the drop, and was run only with it.
+`LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsAnOlderCoordinatorsRefusalOfAField` were seen to fail without the fix. So was `UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5`. `StoredClusterTest` tries the drop, and was run only with it.
 
 ## Cost
 
 Some failures that said that nothing had happened now say that the effect is unknown.
+A client asks for the cluster's version before its first drop or alteration. If one is given at version 5, and again with its token after the upgrade is finalized, the second may be refused as a different request.

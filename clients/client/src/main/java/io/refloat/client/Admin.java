@@ -78,6 +78,7 @@ public final class Admin {
   private final Environment environment;
   private final Executor callbacks;
   private final AgeLimitCheck ageLimits;
+  private final UndoCheck undo = new UndoCheck();
   private final Duration timeout;
   private final Receipts receipts;
 
@@ -189,8 +190,18 @@ public final class Admin {
     CompletableFuture<SubmitReply> reply =
         ageLimits
             .of(named, () -> unless(left, () -> call(AdminGrpc.getListTablesMethod(), list)))
-            .thenCompose(checked -> change(AdminGrpc.getSubmitMethod(), named, left));
+            .thenCompose(checked -> send(named, left));
     return RefloatException.translating(reply.thenApply(receipts::submitted), true, completer);
+  }
+
+  private CompletableFuture<SubmitReply> send(SubmitRequest request, CompletableFuture<?> left) {
+    var status = GetStatusRequest.getDefaultInstance();
+    var upgrade = GetUpgradeStatusRequest.getDefaultInstance();
+    return undo.submit(
+        request,
+        () -> unless(left, () -> call(AdminGrpc.getGetStatusMethod(), status)),
+        () -> unless(left, () -> call(AdminGrpc.getGetUpgradeStatusMethod(), upgrade)),
+        allowed -> change(AdminGrpc.getSubmitMethod(), allowed, left));
   }
 
   /**

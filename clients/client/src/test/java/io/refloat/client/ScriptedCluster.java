@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Network;
@@ -11,6 +12,7 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CheckReceiptsReply;
 import io.refloat.protocol.admin.CheckReceiptsRequest;
+import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
@@ -65,9 +67,11 @@ final class ScriptedCluster {
     this.simulation = simulation;
     coordinator = simulation.node(COORDINATOR.host());
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
+    var status = ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.V9.number()).build();
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(AdminGrpc.getGetStatusMethod(), _ -> completedFuture(status))
             .add(AdminGrpc.getSubmitMethod(), request -> onSubmit.apply(request))
             .add(AdminGrpc.getGetOperationMethod(), request -> onGetOperation.apply(request))
             .add(AdminGrpc.getCheckReceiptsMethod(), request -> onCheckReceipts.apply(request))

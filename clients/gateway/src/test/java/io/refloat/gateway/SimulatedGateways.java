@@ -11,6 +11,7 @@ import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
@@ -21,6 +22,7 @@ import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
+import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
@@ -87,9 +89,11 @@ final class SimulatedGateways {
     this.simulation = simulation;
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
     var completed = Operation.newBuilder().setState(Operation.State.COMPLETED).build();
+    var status = ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.V9.number()).build();
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(AdminGrpc.getGetStatusMethod(), _ -> completedFuture(status))
             .add(AdminGrpc.getSubmitMethod(), it -> completedFuture(submit(it)))
             .add(AdminGrpc.getCancelMethod(), _ -> cancel())
             .add(

@@ -1,10 +1,8 @@
 package io.refloat.cli.operations;
 
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.SnapshotSummary;
 import picocli.CommandLine.Option;
 
@@ -38,23 +36,7 @@ abstract class UndoableCommand extends OperationCommand {
     if (!confirmed) {
       return unconfirmed();
     }
-    OperationRequest deletion = deletion();
-    if (keepsUndo(admin)) {
-      return purge ? deletion.purging() : deletion;
-    }
-    if (!purge) {
-      throw new CommandFailure(
-          "this could not be undone until the cluster's upgrade is finalized: run 'refloat upgrade finalize' first, or add --purge");
-    }
-    // It is final as it is, and an older coordinator would not know the option.
-    return deletion;
-  }
-
-  /** Only the slower question is answered by every build. */
-  private static boolean keepsUndo(Admin admin) {
-    int least = ClusterVersion.V6.number();
-    return admin.status().getClusterVersion() >= least
-        || admin.upgradeStatus().getActiveVersion() >= least;
+    return purge ? deletion().purging() : deletion();
   }
 
   @Override
