@@ -67,7 +67,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
-| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
+| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
 
 ## Fixed
@@ -440,6 +440,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | PC22 | [A successor forgot the room of a running restore](successor-forgot-a-restores-room.md) | fixed |
 | PC23 | [Slow backups held every lane for a whole file](slow-backups-held-every-lane.md) | fixed |
+| OT13 | [An undo was deleted for room that it did not take](handovers-counted-as-disk.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |

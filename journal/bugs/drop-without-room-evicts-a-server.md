@@ -1,6 +1,6 @@
 # A drop on exhausted disks gets a healthy server evicted
 
-Id: BS3. Status: open.
+Id: BS3. Status: fixed in part.
 
 Found by: an independent test of [the fix of OT12](short-absence-cost-the-undo.md) at `dc59bb7f`, on real processes.
 
@@ -14,12 +14,23 @@ While a shortage is excused, a drop keeps its undo, and so closes its shards wit
 
 ## Fix
 
-None yet. To give the undo up would bring OT12 back, which is worse. To excuse the server would keep the shards closed for half an hour. The likely cure is to close without a flush, and have the snapshot keep that part of the log.
+Such a drop now waits before its commit, while its table serves, if a shard has more to flush than exhausted disks still take. After 20 s it is rolled back, and names `--purge`. That is also the only drop that makes room during the grace.
+
+| option | verdict |
+|---|---|
+| Give the undo up | It brings OT12 back, which is worse |
+| Do not hold the close against the server | The table would be hidden for half an hour, an undrop would wait behind the drop, and then the undo would go. That turns an eviction into a loss |
+| Go by the servers' last reports alone | Tried, and the test still failed. A report can be from before the last writes, so the drop now waits until disks have been full for longer than that |
+| Close without a flush, and have the snapshot keep that part of the log | The whole cure, and not tried. Storage can keep no part of a live log without keeping all that follows |
+
+## What is left
+
+The plain drop does not complete. And if disks are exhausted only after its commit, its servers are still evicted, which is what saves the undo.
 
 ## Tests
 
-`UndoAndRoomTest.aDropOnExhaustedDisksAmidAnAbsenceGetsNobodyEvicted` is expected to fail.
+`UndoAndRoomTest.aDropOnExhaustedDisksAmidAnAbsenceGetsNobodyEvicted` was seen to fail without the fix. `andCompletesWithItsUndo` is expected to fail.
 
 ## Cost
 
-The server's other shards are offline while they are recovered.
+A drop that completed by an eviction is now rolled back. One with little to flush may wait some seconds.

@@ -30,6 +30,8 @@ So a coordinator that begins amid a shortage, and finds undo that could give way
 At first only undo that was over 20 s old counted, which left out a drop just before a power cut.
 An independent test at `dc59bb7f` then lost the undo of a drop that came just after the takeover (BS2). Later undo is now spared too, for as long as disks take writes. We did not extend that to full disks, where a restart would then keep a drop from making room.
 
+To store the grace would not replace that guess. After a power cut the shortage can begin while no coordinator runs, and then there is nothing to store.
+
 ## Tests
 
 Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared` with the two cases after it, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.

@@ -106,7 +106,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     this.onEnd = onEnd;
     this.fences = fences;
     transfers = new TransferRunner(term);
-    undoExpiry = new UndoExpiry(term);
+    undoExpiry = new UndoExpiry(term, loads);
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     outages = new OutageRecorder(detector, term.timeouts());
     roster = new CoordinatorRoster(coordinators);
@@ -151,6 +151,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     }
     ClusterState state = transaction.state();
     time.begin(state);
+    state.readRoomFrom((table, now) -> undoExpiry.awaitsRoomToFlush(state, table, now));
     receipts.begin(state);
     lost.begin(transaction);
     state.observe(this::touched);

@@ -9,6 +9,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.ShardLoad;
@@ -27,8 +28,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * thread of its own, joins no queue, and does not wait for one answer before it sends the next.
  */
 final class ServerHeartbeats {
-  private static final int BEATS_PER_LOAD_REPORT = 20;
-
   private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
 
   private final long incarnation;
@@ -91,7 +90,7 @@ final class ServerHeartbeats {
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
-      if (beat % BEATS_PER_LOAD_REPORT == 0) {
+      if (beat % Limits.BEATS_PER_LOAD_REPORT == 0) {
         // Elsewhere, since it takes locks that busy requests hold.
         environment.start("measure-loads", () -> loads.set(measureLoads()));
       }

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -116,23 +118,42 @@ final class DiskShortage {
         bytes);
   }
 
-  /** By each one's name, the bytes of its dead logs and of the files that only these refer to. */
+  /** By each one's name, the bytes of the files and dead logs that only these refer to. */
   private static Map<String, Long> bytesHeldBy(List<Snapshot> snapshots, ClusterState state) {
     Multiset<String> references = HashMultiset.create();
-    snapshots.stream().flatMap(Snapshot::files).forEach(it -> references.add(it.path()));
+    snapshots.stream()
+        .flatMap(it -> it.parts().stream())
+        .flatMap(it -> it.contents().paths())
+        .forEach(references::add);
     var held = new HashMap<String, Long>();
     for (Snapshot snapshot : snapshots) {
       var counted = new HashSet<String>();
+      Predicate<String> counts =
+          path -> state.files().references(path) == references.count(path) && counted.add(path);
       long ofFiles =
           snapshot
               .files()
-              .filter(it -> state.files().references(it.path()) == references.count(it.path()))
-              .filter(it -> counted.add(it.path()))
+              .filter(it -> counts.test(it.path()))
               .mapToLong(SortedFileRef::bytes)
               .sum();
-      long ofLogs = snapshot.parts().stream().mapToLong(it -> it.contents().bytesToReplay()).sum();
+      long ofLogs =
+          snapshot
+              .bequests()
+              .filter(it -> counts.test(it.log()))
+              .mapToLong(it -> bytesInStorage(it, state))
+              .sum();
       held.put(snapshot.name(), ofFiles + ofLogs);
     }
     return held;
+  }
+
+  /** The size of what a server has split ahead is not recorded, so each file counts as small. */
+  private static long bytesInStorage(UnflushedWalRef edits, ClusterState state) {
+    int ahead = state.manifests().of(edits.server()).map(it -> it.files().size()).orElse(0);
+    return state
+        .deadLog(edits.server())
+        .filter(log -> !log.isHandover())
+        .map(log -> log.tailBytes() + ahead * StorageSpace.SMALL_FILE_BYTES)
+        .orElse(0L);
   }
 }

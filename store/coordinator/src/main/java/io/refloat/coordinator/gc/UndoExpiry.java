@@ -1,17 +1,25 @@
 package io.refloat.coordinator.gc;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.operations.DeleteSnapshot;
+import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.Limits;
 import io.refloat.storage.StorageSpace;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,9 +35,12 @@ public final class UndoExpiry {
   private static final int MOST_AT_ONCE = 1_000;
 
   private final Term term;
+  private final ReportedLoads loads;
   private final DiskShortage shortage = new DiskShortage();
+  private @Nullable Duration fullSince;
 
-  public UndoExpiry(Term term) {
+  public UndoExpiry(Term term, ReportedLoads loads) {
+    this.loads = loads;
     this.term = term;
   }
 
@@ -62,6 +73,7 @@ public final class UndoExpiry {
         DiskShortage.oldest(snapshots.forUndo().stream(), excess, Snapshot::weight),
         "too many snapshots");
     StorageSpace space = term.storage().space();
+    fullSince = space.isFull() ? requireNonNullElse(fullSince, transaction.clock()) : null;
     giveUp(
         transaction,
         shortage.cure(space, transaction.state(), transaction.clock()),
@@ -78,6 +90,24 @@ public final class UndoExpiry {
               .toList();
       giveUp(transaction, unflushed, "disks are full");
     }
+  }
+
+  /** As {@link ClusterState#awaitsRoomToFlush}. */
+  public boolean awaitsRoomToFlush(ClusterState state, TableState table, Duration now) {
+    StorageSpace space = term.storage().space();
+    if (space.level() != StorageSpace.Level.EXHAUSTED
+        || shortage.rulesOutFlushes(space, state, now)) {
+      return false;
+    }
+    // Reports from before writes were refused say too little.
+    Duration reportedWithin =
+        term.timeouts().heartbeat().multipliedBy(Limits.BEATS_PER_LOAD_REPORT + 4);
+    return now.minus(requireNonNullElse(fullSince, now)).compareTo(reportedWithin) < 0
+        || state
+            .shardsIn(table, RowKeyRange.ALL)
+            .filter(it -> it.assignment().hasLivingOwner())
+            .anyMatch(
+                it -> loads.unflushedBytesOf(it.server(), it.id()) > StorageSpace.SMALL_FILE_BYTES);
   }
 
   private static void giveUp(

@@ -13,6 +13,7 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
 import io.refloat.protocol.admin.SnapshotOrigin;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -22,6 +23,9 @@ import java.util.List;
  * @param undoable whether the table is kept as a snapshot
  */
 public record DropTable(String table, boolean undoable) implements Operation {
+  /** Short, since a drop that would make room may be waiting behind it. */
+  private static final Duration LONGEST_WAIT_FOR_ROOM = Duration.ofSeconds(20);
+
   /** For good. */
   public DropTable(String table) {
     this(table, false);
@@ -36,7 +40,7 @@ public record DropTable(String table, boolean undoable) implements Operation {
   public Plan<ClusterState, ClusterChange, Effect> plan() {
     if (undoable) {
       return Plan.<ClusterState, ClusterChange, Effect>begin()
-          .step("check", this::checkLogs, Step::done)
+          .step("check", this::checkRoom, Step::done)
           .commit("hide it from clients", this::hide)
           .then(
               "close each shard and keep its files",
@@ -50,6 +54,18 @@ public record DropTable(String table, boolean undoable) implements Operation {
         .step("check", this::check, Step::done)
         .commit("hide it from clients", step -> retire(step, tableIn(step.state())).done())
         .then("close its shards and remove it", step -> remove(step, table));
+  }
+
+  /** A close that has no room for its flush could end only by its server's eviction. */
+  private Next checkRoom(Step<ClusterState, ClusterChange, Effect> step) {
+    ClusterState state = step.state();
+    if (refusal(state).isPresent() || !state.awaitsRoomToFlush(tableIn(state), step.clock())) {
+      return checkLogs(step);
+    }
+    String why = "disks have no room to flush the table for its undo";
+    return step.elapsed().compareTo(LONGEST_WAIT_FOR_ROOM) < 0
+        ? step.retry(why)
+        : step.fail(why + "; make room, or drop it for good with --purge");
   }
 
   /** Past its commit it would wait for a lost log, and keep the name, until its undo expired. */

@@ -70,7 +70,7 @@ public record Snapshot(
     return bequests().findAny().isEmpty();
   }
 
-  Stream<UnflushedWalRef> bequests() {
+  public Stream<UnflushedWalRef> bequests() {
     return parts.stream().flatMap(part -> part.contents().bequests().stream());
   }
 

@@ -3,14 +3,17 @@ package io.refloat.drill.simulated;
 import static io.refloat.client.OperationRequest.createSnapshot;
 import static io.refloat.client.OperationRequest.dropTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.memory.MemoryStorage;
@@ -96,14 +99,10 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "BS3", failsWith = "recoveries of healthy servers")
   void aDropOnExhaustedDisksAmidAnAbsenceGetsNobodyEvicted() {
     run(
         it -> {
-          createLarge(it, "large");
-          it.cluster().storage.setLacksNodes(true);
-          it.cluster().storage.setCapacity(it.cluster().storage.usedBytes());
-          it.cluster().sleep(Duration.ofSeconds(3));
+          exhaustDisksAmidAnAbsence(it);
 
           it.admin().submit(dropTable("large"));
           it.cluster().sleep(Duration.ofSeconds(50));
@@ -112,6 +111,43 @@ class UndoAndRoomTest extends SnapshotTestCase {
               .as("recoveries of healthy servers")
               .isEmpty();
         });
+  }
+
+  @Test
+  @KnownBug(id = "BS3", failsWith = "no room to flush the table")
+  void andCompletesWithItsUndo() {
+    run(
+        it -> {
+          exhaustDisksAmidAnAbsence(it);
+
+          assertThat(it.admin().undoOf(it.run(dropTable("large")))).isPresent();
+        });
+  }
+
+  @Test
+  void itDoesSoIfRoomReturnsSoonOrItHasLittleToFlush() {
+    run(
+        it -> {
+          exhaustDisksAmidAnAbsence(it);
+          it.run(dropTable("t"));
+          long id = it.admin().submit(dropTable("large"));
+          it.cluster().sleep(Duration.ofSeconds(10));
+
+          it.cluster().storage.setCapacity(Long.MAX_VALUE);
+
+          it.admin().await(id);
+          it.run(OperationRequest.undropTable("large"));
+          it.run(OperationRequest.undropTable("t"));
+          assertThat(it.rows("large")).containsExactly("r");
+          assertThat(it.rows("t")).isEqualTo(ROWS);
+        });
+  }
+
+  private static void exhaustDisksAmidAnAbsence(Session it) throws InterruptedException {
+    createLarge(it, "large");
+    it.cluster().storage.setLacksNodes(true);
+    it.cluster().storage.setCapacity(it.cluster().storage.usedBytes());
+    it.cluster().sleep(Duration.ofSeconds(3));
   }
 
   @Test
@@ -174,7 +210,28 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "N12", failsWith = "[the table or its undo]")
+  void editsThatWereHandedOverTakeNoRoomOnDisks() {
+    run(
+        it -> {
+          Table table = it.cluster().create("busy", 32);
+          List<RowChange> toEachShard =
+              OperationRequest.evenHexSplits(32).stream()
+                  .map(key -> RowChange.of(key).put("f", "q", "v"))
+                  .toList();
+          table.writeAll(toEachShard);
+          it.delayFiles(Duration.ofSeconds(2));
+          long id = it.admin().submit(OperationRequest.truncateTable("busy"));
+          while (!Admin.hasEnded(it.admin().await(id, Duration.ofMillis(500)))) {
+            table.writeAll(toEachShard);
+          }
+
+          fillDisksFor(it, Duration.ofSeconds(40));
+
+          assertThat(it.admin().undoOf(id)).isPresent();
+        });
+  }
+
+  @Test
   void aProgramsDropIsNotFinalUnaskedAtVersion5() {
     PlainCluster.run(
         cluster -> {
@@ -197,6 +254,13 @@ class UndoAndRoomTest extends SnapshotTestCase {
           assertThat(admin.tables().size() + admin.snapshots().size())
               .as("the table or its undo")
               .isOne();
+          admin.run(OperationRequest.alterTable("t", List.of(Family.named("g")), List.of()));
+          var dropOfFamily = OperationRequest.alterTable("t", List.of(), List.of("f"));
+          assertThatThrownBy(() -> admin.run(dropOfFamily)).hasMessageContaining("purging()");
+          assertThat(admin.table("t").families()).hasSize(2);
+          admin.run(dropOfFamily.purging());
+          admin.run(dropTable("t").purging());
+          assertThat(admin.tables()).isEmpty();
         });
   }
 
