@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
@@ -46,7 +45,6 @@ class UnreadRepliesTest {
 
   /** Each slow reply takes 27 s, as 10 MB do at 3 Mbit/s. */
   @Test
-  @KnownBug(id = "BC5", failsWith = "the fast caller's wait")
   void slowReadersDoNotHoldUpAReadOfOnePage() {
     Simulation.run(
         1,

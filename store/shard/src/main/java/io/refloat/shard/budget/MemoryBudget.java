@@ -3,6 +3,7 @@ package io.refloat.shard.budget;
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * is granted at once, and so is a recovery's. Of the others only one at a time may be large, so the
  * heap needs slack for one, and not for one of each use. Work must keep its reservation within
  * {@link #mostForOne}, and must never wait for other work of the same use while it holds one.
+ *
+ * <p>A large reply may take long to leave. So one read at a time, if it is far smaller and has only
+ * a few megabytes, may pass the queue of large reads and overdraw too.
  */
 public final class MemoryBudget {
   /** What memory is for, from the highest priority to the lowest. */
@@ -44,6 +48,9 @@ public final class MemoryBudget {
 
   private static final long ANY_HEAP_CAN_SPARE = 32 << 20;
 
+  /** Enough for a scan's page of small rows, with its blocks. */
+  private static final long MOST_TO_PASS = 8 << 20;
+
   private final long capacity;
   private final long ownShare;
   private final long commonShare;
@@ -53,6 +60,7 @@ public final class MemoryBudget {
 
   private long reservationsBegun;
   private @Nullable Reservation largeOverdraft;
+  private @Nullable Reservation passing;
 
   private static final class Account {
     final SequencedSet<Reservation> holders = new LinkedHashSet<>();
@@ -171,9 +179,10 @@ public final class MemoryBudget {
     List<Waiter> granted = List.of();
     for (Account account : accounts) {
       for (Waiter next = nextToGrant(account); next != null; next = nextToGrant(account)) {
-        account.waiters.remove();
+        boolean isInTurn = next.equals(account.waiters.peek());
+        account.waiters.remove(next);
         if (next.round() != Waiter.HAS_BEGUN) {
-          account.round = next.round();
+          account.round = isInTurn ? next.round() : account.round;
           next.reservation().number = ++reservationsBegun;
         }
         next.reservation().add(next.bytes());
@@ -186,7 +195,16 @@ public final class MemoryBudget {
 
   private @Nullable Waiter nextToGrant(Account account) {
     Waiter first = account.waiters.peek();
-    return first != null && first.reservation().mayTake(first.bytes()) ? first : null;
+    if (first == null || first.reservation().mayTake(first.bytes())) {
+      return first;
+    }
+    if (!account.equals(accountOf(Use.LARGE_READ)) || passing != null) {
+      return null;
+    }
+    Waiter least =
+        Collections.min(
+            account.waiters, Comparator.comparingLong(it -> it.reservation().bytes + it.bytes()));
+    return least.reservation().mayPass(least.bytes()) ? least : null;
   }
 
   private void release(Runnable change) {
@@ -221,7 +239,7 @@ public final class MemoryBudget {
       synchronized (MemoryBudget.this) {
         number = bytes == 0 ? ++reservationsBegun : number;
         Waiter first = account.waiters.peek();
-        boolean fits = (first == null || goesBefore(first)) && mayTake(more);
+        boolean fits = ((first == null || goesBefore(first)) && mayTake(more)) || mayPass(more);
         if (fits) {
           add(more);
         }
@@ -328,6 +346,22 @@ public final class MemoryBudget {
       return equals(largeOverdraft);
     }
 
+    /** Likewise. */
+    private boolean mayPass(long more) {
+      long total = bytes + more;
+      if (!account.equals(accountOf(Use.LARGE_READ)) || !isFitToPass(total)) {
+        return false;
+      }
+      if (passing == null && account.holders.stream().anyMatch(it -> it.bytes > 2 * total)) {
+        passing = this;
+      }
+      return equals(passing);
+    }
+
+    private boolean isFitToPass(long total) {
+      return total > 0 && total <= Math.min(MOST_TO_PASS, capacity / 8);
+    }
+
     private boolean isSmall(long total) {
       return total <= capacity / 4;
     }
@@ -336,6 +370,7 @@ public final class MemoryBudget {
       bytes += more;
       account.used += more;
       largeOverdraft = equals(largeOverdraft) && isSmall(bytes) ? null : largeOverdraft;
+      passing = equals(passing) && !isFitToPass(bytes) ? null : passing;
       if (bytes > 0) {
         account.holders.add(this);
       } else {
