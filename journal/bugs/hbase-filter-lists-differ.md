@@ -1,6 +1,6 @@
 # Some of HBase's lists of filters get other answers than in HBase
 
-Id: BH4. Status: open.
+Id: BH4. Status: fixed, except where HBase departs from its filters' stated meaning.
 
 Found by: an independent test of the gateway at `28b0d752`, against HBase 2.6.4.
 
@@ -14,18 +14,24 @@ Fifteen of 273 requests differed, with no error. Each filter agreed when it was 
 | A filter on names, or `KeyOnlyFilter` | has some values |
 | `SingleColumnValueFilter` with a filter on cells | has another set of rows or cells, where HBase's own answer is surprising |
 
-## Cause
+## Cause and fix
 
-Inferred from the answers. The gateway counts versions last only if no link of the list needs them counted first. Of two copies of a cell it keeps the first, and not the stripped one.
+The gateway counted versions first if any part of a list counted a row's cells. But a row's first cell is the same under any limit, and a page of columns brings its own. `MeantRead` now does that only for a count that older versions would change, which only a `BigtableFilter` sends.
+And of two copies of a cell the gateway kept the first. It now keeps the stripped one, as HBase does.
 
-## Fix
+## What is left
 
-Not yet attempted.
+Compared again, 10 of the 273 differ, and 37 of 502 further requests, nearly all of them random nested lists. Each has a `SingleColumnValueFilter`, and HBase's answer follows from how it walks a row.
+
+| list | HBase | why the gateway does not follow it |
+|---|---|---|
+| That filter, and then one that leaves its column out | Seeks past versions that the first filter would have matched | It cannot. After a `ColumnRangeFilter` HBase dropped the row, and after the equal `QualifierFilter` it kept it. The library sends both as the same range |
+| That filter, or one on cells | Passes cells that neither filter wants, since the first only vetoes a row at its end | A program that was written for Bigtable sends the same bytes, and would get rows that match no alternative. The gateway's answer is the union of what the two give alone in HBase |
 
 ## Tests
 
-`ForeignClientsTest.keysOnlyStripsValuesAlsoAmongAlternatives` is expected to fail.
+`ForeignClientsTest.keysOnlyStripsValuesAlsoAmongAlternatives` and `alternativesSeeOlderVersionsBesideOneThatCountsCells` were seen to fail. `aRangeOfColumnsHidesVersionsFromAnEarlierFilterAsInHBase` is expected to fail.
 
 ## Cost
 
-None so far.
+Servers read all versions for such a list.

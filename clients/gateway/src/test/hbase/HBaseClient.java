@@ -167,6 +167,14 @@ void altered(Connection connection, String request) throws Exception {
       var either = new FilterList(FilterList.Operator.MUST_PASS_ONE, new ColumnPrefixFilter(Q), new KeyOnlyFilter());
       expect(0, table.get(get.setFilter(either)).value().length);
     }
+    case "or-first-key" -> alternativesToCounting(table);
+    case "seek-past" -> {
+      table.put(new Put(Q).addColumn(F, Q, 2, G).addColumn(F, toBytes("r"), 1, Q));
+      var older = new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q);
+      older.setLatestVersionOnly(false);
+      var both = new FilterList(older, new ColumnRangeFilter(toBytes("r"), true, null, false));
+      expect("[]", keys(table, new Scan().addFamily(F).setFilter(both)));
+    }
     case "flags" -> {
       var anyCase = new RegexStringComparator("Q", Pattern.CASE_INSENSITIVE);
       expect(1, table.get(get.setFilter(new ValueFilter(CompareOperator.EQUAL, anyCase))).size());
@@ -198,6 +206,16 @@ void olderVersions(Table table) throws Exception {
   expect("[]", stamps(table, new Get(Q).setFilter(older)));
   older.setLatestVersionOnly(false);
   expect("[f2, g1]", stamps(table, new Get(Q).setFilter(older)));
+}
+
+void alternativesToCounting(Table table) throws Exception {
+  table.put(new Put(Q).addColumn(F, Q, 2, G).addColumn(G, Q, 2, G));
+  var oldest = new TimestampsFilter(List.of(1L));
+  expect("[f2, g1]", stamps(table, new Get(Q).setFilter(anyOf(new FirstKeyOnlyFilter(), oldest))));
+  expect("[f1, g2]", stamps(table, new Get(Q).setFilter(anyOf(new ColumnPaginationFilter(1, 1), oldest))));
+  var older = new SingleColumnValueFilter(F, Q, CompareOperator.EQUAL, Q);
+  older.setLatestVersionOnly(false);
+  expect("[f2, g2]", stamps(table, new Get(Q).setFilter(anyOf(new FirstKeyOnlyFilter(), older))));
 }
 
 void keysAndValues(Table table) throws Exception {

@@ -88,7 +88,17 @@ class ForeignClientsTest {
   }
 
   @Test
-  @KnownBug(id = "BH4", failsWith = "expected 0, but got 1")
+  @KnownBug(id = "BH4", failsWith = "expected [], but got [q]")
+  void aRangeOfColumnsHidesVersionsFromAnEarlierFilterAsInHBase() throws Exception {
+    request("seek-past");
+  }
+
+  @Test
+  void alternativesSeeOlderVersionsBesideOneThatCountsCells() throws Exception {
+    request("or-first-key");
+  }
+
+  @Test
   void keysOnlyStripsValuesAlsoAmongAlternatives() throws Exception {
     request("or-keys-only");
   }

@@ -134,9 +134,7 @@ record MeantRead(RowFilter filter, Set<String> onlyFamilies) {
     }
     var links = new ArrayList<>(linksOf(chainOf(parts.subList(limit + 1, parts.size()))));
     int place = 0;
-    for (int i = 0;
-        i < links.size() && leavesOf(links.get(i)).noneMatch(MeantRead::needsLimitFirst);
-        i++) {
+    for (int i = 0; i < links.size() && !needsLimitFirst(links.get(i)); i++) {
       if (leavesOf(links.get(i)).anyMatch(MeantRead::picksAmongVersions)) {
         place = i + 1;
       }
@@ -154,9 +152,20 @@ record MeantRead(RowFilter filter, Set<String> onlyFamilies) {
   }
 
   private static boolean needsLimitFirst(RowFilter filter) {
-    return filter.hasCellsPerRowLimitFilter()
-        || filter.hasCellsPerRowOffsetFilter()
-        || filter.hasSink();
+    return leavesOf(filter).anyMatch(RowFilter::hasSink) || countsOlderVersions(filter);
+  }
+
+  /**
+   * A row's first cell is the same under any limit, and a page of columns has a limit of its own.
+   */
+  private static boolean countsOlderVersions(RowFilter filter) {
+    return linksOf(filter).stream()
+        .takeWhile(it -> it.getCellsPerColumnLimitFilter() != 1)
+        .anyMatch(
+            it ->
+                it.hasInterleave()
+                    ? branchesOf(it).stream().anyMatch(MeantRead::countsOlderVersions)
+                    : it.getCellsPerRowLimitFilter() > 1 || it.hasCellsPerRowOffsetFilter());
   }
 
   private static boolean namesFamilies(RowFilter part) {

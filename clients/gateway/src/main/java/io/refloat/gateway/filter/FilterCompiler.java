@@ -134,6 +134,7 @@ final class FilterCompiler {
     };
   }
 
+  /** As in HBase, a cell loses its value if any alternative that passes it strips it. */
   private static List<LabeledCell> withoutRepeats(List<LabeledCell> sorted) {
     var kept = new ArrayList<LabeledCell>();
     for (LabeledCell cell : sorted) {
@@ -141,6 +142,8 @@ final class FilterCompiler {
           || LabeledCell.ORDER.compare(kept.getLast(), cell) != 0
           || !Objects.equals(kept.getLast().label(), cell.label())) {
         kept.add(cell);
+      } else if (cell.value().isEmpty()) {
+        kept.set(kept.size() - 1, cell);
       }
     }
     return kept;
