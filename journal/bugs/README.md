@@ -16,7 +16,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
 | N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | open |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
-| BC5 | [Slow readers hold up a fast client's scan](slow-readers-hold-up-a-fast-scan.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | open |
 | CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
@@ -58,7 +57,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
-| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause |
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries |
 | GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies |
 | N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
@@ -69,6 +68,9 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
+| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
+| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | fixed in part |
+| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |
 
 ## Fixed
 
@@ -77,6 +79,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed |
 | SD2, SD3 | [One machine's leap of both clocks was believed](one-leap-was-believed.md) | fixed |
+| BC5 | [Slow readers hold up a fast client's scan](slow-readers-hold-up-a-fast-scan.md) | fixed |
+| CN20 | [An idle gateway missed an upgrade](idle-gateway-missed-an-upgrade.md) | fixed |
 | BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |

@@ -6,6 +6,9 @@ Found by: the fix of [T2](overload-outlasted-its-cause.md), which left it.
 
 **How it shows.** A simulated client offered three times a server's capacity for 20 s, and then half of it. Ten seconds later a write still took 30 s.
 
-**Cause.** A client lets a queue of half its timeout stand until an overload has lasted for a whole timeout, so that the backlog of a slow recovery is not refused. No fix has been tried.
+**Cause.** A client lets a queue of half its timeout stand until an overload has lasted for a whole timeout, so that the backlog of a slow recovery is not refused.
+
+**Why refusing sooner cannot cure it.** For its first 17.5 s the test's overload is the same as a burst that then ends. Every request of that burst can be served in time, so none may be refused, and they leave 35 s of work.
+Even if all later ones were refused, 12 s of it would remain when the test writes. That write would be quick only if it passed older ones, which would put those at risk of their timeouts.
 
 **Test.** The client's `OverloadTest` has the expected failure.

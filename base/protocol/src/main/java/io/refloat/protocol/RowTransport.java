@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -20,15 +19,9 @@ import java.util.function.Predicate;
 public interface RowTransport {
   List<CompletableFuture<Outcome>> write(String table, List<Change> changes);
 
-  /**
-   * The same, but once {@code abandoned} is complete, a transport that retries sends no more. No
-   * copy that it sends while {@code isWanted} says no is applied.
-   */
+  /** The same, but once {@code abandoned} is complete, a transport that retries sends no more. */
   default List<CompletableFuture<Outcome>> write(
-      String table,
-      List<Change> changes,
-      CompletableFuture<?> abandoned,
-      BooleanSupplier isWanted) {
+      String table, List<Change> changes, CompletableFuture<?> abandoned, RemoteCaller caller) {
     return write(table, changes);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.BlockingCaller;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
@@ -16,7 +17,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,9 +40,7 @@ public final class Table {
   private final @Nullable Caller caller;
 
   private record Caller(
-      CompletableFuture<?> left,
-      Supplier<Optional<Duration>> timeLeft,
-      BooleanSupplier isWaiting) {}
+      CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, RemoteCaller remote) {}
 
   Table(String name, RowTransport router, Executor callbacks) {
     this(name, router, callbacks, PieceListener.NONE, null);
@@ -133,16 +131,13 @@ public final class Table {
    */
   public Table abandoningWritesWhen(
       CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {
-    return abandoningWritesWhen(left, timeLeft, () -> true);
+    return abandoningWritesWhen(left, timeLeft, RemoteCaller.PRESENT);
   }
 
-  /**
-   * The same for a caller that may have left unnoticed. No copy that is sent while {@code
-   * isWaiting} says no is applied. That must not block.
-   */
+  /** The same for a caller that may have left unnoticed. */
   public Table abandoningWritesWhen(
-      CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, BooleanSupplier isWaiting) {
-    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft, isWaiting));
+      CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft, RemoteCaller remote) {
+    return new Table(name, router, callbacks, pieceListener, new Caller(left, timeLeft, remote));
   }
 
   /**
@@ -223,7 +218,7 @@ public final class Table {
     return caller == null
         ? abandoningWritesWhen(left)
         : abandoningWritesWhen(
-            CompletableFuture.anyOf(caller.left, left), caller.timeLeft, caller.isWaiting);
+            CompletableFuture.anyOf(caller.left, left), caller.timeLeft, caller.remote);
   }
 
   /** Returns the counter's new value. */
@@ -334,7 +329,7 @@ public final class Table {
       return router.write(name, changes);
     }
     List<Change> timed = caller.timeLeft.get().map(time -> within(time, changes)).orElse(changes);
-    return router.write(name, timed, caller.left, caller.isWaiting);
+    return router.write(name, timed, caller.left, caller.remote);
   }
 
   private static List<Change> within(Duration time, List<Change> changes) {

@@ -6,13 +6,13 @@ import com.google.bigtable.v2.PingAndWarmResponse;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
-import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionGate;
 import io.refloat.gateway.admin.BackupHandlers;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.ReadHandlers;
 import io.refloat.gateway.data.WriteHandlers;
@@ -133,7 +133,7 @@ public final class BigtablePlugin implements GatewayPlugin {
     try {
       while (!reached.get()) {
         try {
-          var _ = version.learn(new ClusterVersion(client.admin().status().getClusterVersion()));
+          new FreshVersion(version, client.admin()).refresh();
           reached.set(true);
         } catch (RefloatException e) {
           log.warn("Waiting for a coordinator: {}", e.getMessage());

@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.CallerPings;
@@ -238,7 +240,61 @@ class AbandonedAttemptTest {
         });
   }
 
-  /** A limit of Bigtable's protocol: no server can tell such an attempt from a new call. */
+  /** By these two a server keeps an attempt from landing after its retry. */
+  @Test
+  void theStoreIsToldWhenTheCallerLastWaitedAndWhenItTriedAgain() {
+    run(
+        (simulation, store, gateway) -> {
+          store.nodeOf("first").network().version().learn(ClusterVersion.V10);
+          for (String attempt : List.of("0", "1")) {
+            var headers = new Metadata();
+            headers.put(
+                Metadata.Key.of("bigtable-attempt", Metadata.ASCII_STRING_MARSHALLER), attempt);
+            HeldStream<?> call = begin(gateway, DELETE, "client", headers);
+            simulation.driver().sleep(ofSeconds(1));
+            call.arrive().status.get();
+          }
+
+          assertThat(store.changes)
+              .hasSize(2)
+              .allMatch(it -> it.hasWaitedMicrosAgo() && it.getWaitedMicrosAgo() <= 300_000);
+          assertThat(store.changes.getFirst().hasRetriedMicrosAgo()).isFalse();
+          assertThat(store.changes.getLast().getRetriedMicrosAgo()).isBetween(1_000_000, 1_500_000);
+        });
+  }
+
+  @Test
+  void aGatewayThatWasIdleThroughAnUpgradeAttendsItsNextOperation() {
+    run(
+        (simulation, store, gateway) -> {
+          store.nodeOf("first").network().version().learn(ClusterVersion.V9);
+          store.version = ClusterVersion.V10;
+
+          assertThat(dropTable(gateway).status.get().isOk()).isTrue();
+
+          assertThat(store.submissions.getFirst().getAttendedSinceMicros()).isPositive();
+        });
+  }
+
+  @Test
+  void andTakesItsNextIdempotencyToken() {
+    run(
+        (simulation, store, gateway) -> {
+          store.nodeOf("first").network().version().learn(ClusterVersion.V8);
+          var request =
+              MutateRowRequest.newBuilder()
+                  .setTableName(GatewayCluster.resource("t"))
+                  .setRowKey(ByteString.copyFromUtf8("row"))
+                  .addMutations(DELETE);
+          request.getIdempotencyBuilder().setToken(ByteString.copyFromUtf8("a long token"));
+
+          var call = HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build());
+
+          assertThat(call.arrive().status.get().getCode()).isEqualTo(Status.Code.OK);
+        });
+  }
+
+  /** If its retry is not marked as one, no server can tell such an attempt from a new call. */
   @Test
   @KnownBug(id = "N22", failsWith = "[\"delete\", \"newer\", \"delete\"]")
   void anAttemptThatIsGivenUpBeforeItsDeadlineDoesNotLandAfterItsRetry() {

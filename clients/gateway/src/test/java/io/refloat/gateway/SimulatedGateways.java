@@ -23,6 +23,7 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.GetTimeReply;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
@@ -71,6 +72,14 @@ final class SimulatedGateways {
   /** For each change that has arrived, how long the store was told that it might take. */
   final List<Integer> timeoutsMillis = new ArrayList<>();
 
+  /** Every copy that has arrived. */
+  final List<Change> changes = new ArrayList<>();
+
+  final List<SubmitRequest> submissions = new ArrayList<>();
+
+  /** What the coordinator says when it is asked. */
+  ClusterVersion version = ClusterVersion.V9;
+
   /** That of each operation. */
   final List<Long> deadlinesMillis = new ArrayList<>();
 
@@ -93,8 +102,15 @@ final class SimulatedGateways {
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
-            .add(AdminGrpc.getGetStatusMethod(), _ -> completedFuture(status))
             .add(AdminGrpc.getSubmitMethod(), it -> completedFuture(submit(it)))
+            .add(
+                AdminGrpc.getGetStatusMethod(),
+                _ ->
+                    completedFuture(
+                        ClusterStatus.newBuilder().setClusterVersion(version.number()).build()))
+            .add(
+                AdminGrpc.getGetTimeMethod(),
+                _ -> completedFuture(GetTimeReply.newBuilder().setMicros(1L << 40).build()))
             .add(AdminGrpc.getCancelMethod(), _ -> cancel())
             .add(
                 AdminGrpc.getGetOperationMethod(),
@@ -177,14 +193,16 @@ final class SimulatedGateways {
   }
 
   private SubmitReply submit(SubmitRequest request) {
+    submissions.add(request);
     deadlinesMillis.add(request.getDeadlineMillis());
     applied.add("operation");
     return SubmitReply.getDefaultInstance();
   }
 
-  private WriteReply write(List<Change> changes) {
+  private WriteReply write(List<Change> arrived) {
+    changes.addAll(arrived);
     var reply = WriteReply.newBuilder();
-    for (Change change : changes) {
+    for (Change change : arrived) {
       aheadMicros.add(change.getAuthorAheadMicros());
       timeoutsMillis.add(change.getTimeoutMillis());
       var first = change.getMutations(0);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.environment.Callbacks;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.ScanKeys;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
@@ -12,7 +13,6 @@ import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
@@ -37,7 +37,7 @@ final class Request {
   boolean awaited;
 
   /** Asked as each copy leaves. */
-  BooleanSupplier isWanted = () -> true;
+  RemoteCaller caller = RemoteCaller.PRESENT;
 
   boolean ended;
   boolean abandoned;

@@ -3,12 +3,14 @@ package io.refloat.client.routing;
 import static io.refloat.protocol.Limits.CALL_TIMEOUT;
 import static io.refloat.protocol.Limits.LONGEST_TRANSFER;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Message;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.RetryPatience;
 import io.refloat.environment.VersionGate;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.ClockReading;
 import io.refloat.protocol.data.DataGrpc;
@@ -86,9 +88,13 @@ enum RequestKind {
       return Duration.ofNanos(Math.min(nanos, LONGEST_TRANSFER.toNanos()));
     }
 
+    int microsSince(long nanos) {
+      return Ints.saturatedCast(TimeUnit.NANOSECONDS.toMicros(Math.max(nowNanos - nanos, 0)));
+    }
+
     /** A change may have come with a shorter timeout of its own. Servers begin none that has 1. */
     int timeoutMillis(Attempt attempt) {
-      attempt.wasUnwanted = !attempt.request.isWanted.getAsBoolean();
+      attempt.wasUnwanted = !attempt.request.caller.isWaiting();
       long nanos = attempt.wasUnwanted ? 0 : timeout.toNanos();
       if (attempt.request.body instanceof Change change && change.getTimeoutMillis() > 0) {
         nanos = Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(change.getTimeoutMillis()));
@@ -185,6 +191,11 @@ enum RequestKind {
                   .setStamp(attempt.stamp)
                   .setTimeoutMillis(batch.timeoutMillis(attempt));
       attempt.putFamilies(change::setFamilySet, change::setDroppedFamilies);
+      if (request.hasSentAt() && version.allows(ClusterVersion.V10)) {
+        RemoteCaller caller = attempt.request.caller;
+        caller.waitedAtNanos().ifPresent(it -> change.setWaitedMicrosAgo(batch.microsSince(it)));
+        caller.retriedAtNanos().ifPresent(it -> change.setRetriedMicrosAgo(batch.microsSince(it)));
+      }
       request.addChanges(change);
     }
     return request.build();

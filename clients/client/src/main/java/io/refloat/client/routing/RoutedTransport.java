@@ -1,6 +1,7 @@
 package io.refloat.client.routing;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +66,9 @@ record RoutedTransport(
 
   @Override
   public List<CompletableFuture<Outcome>> write(
-      String table,
-      List<Change> changes,
-      CompletableFuture<?> abandoned,
-      BooleanSupplier isWanted) {
+      String table, List<Change> changes, CompletableFuture<?> abandoned, RemoteCaller caller) {
     List<Request> requests = Request.writes(table, pin, changes);
-    requests.forEach(request -> request.isWanted = isWanted);
+    requests.forEach(request -> request.caller = caller);
     router.submit(table, marked(requests), abandoned);
     return Request.outcomesOf(requests);
   }

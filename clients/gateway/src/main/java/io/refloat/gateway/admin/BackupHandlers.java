@@ -35,6 +35,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
+import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.calls.ResourceNames.BackupName;
@@ -81,7 +82,7 @@ public final class BackupHandlers {
 
   private final Admin admin;
   private final TableAdminHandlers tables;
-  private final VersionGate version;
+  private final FreshVersion version;
   private final ResourceNames names;
   private final Environment environment;
 
@@ -91,7 +92,7 @@ public final class BackupHandlers {
       ResourceNames names,
       VersionGate version,
       Environment environment) {
-    this.version = version;
+    this.version = new FreshVersion(version, admin);
     this.admin = admin;
     this.tables = tables;
     this.names = names;

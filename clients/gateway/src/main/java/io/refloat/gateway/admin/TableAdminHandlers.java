@@ -23,6 +23,7 @@ import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionGate;
+import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.protocol.admin.Operation;
@@ -48,13 +49,13 @@ public final class TableAdminHandlers {
 
   private final Admin admin;
   private final ResourceNames names;
-  private final VersionGate version;
+  private final FreshVersion version;
 
   /** The size of the list of tables is known only once it is here, so one is fetched at a time. */
   private final Lock listing = new ReentrantLock(true);
 
   public TableAdminHandlers(Admin admin, ResourceNames names, VersionGate version) {
-    this.version = version;
+    this.version = new FreshVersion(version, admin);
     this.admin = admin;
     this.names = names;
   }
@@ -171,6 +172,7 @@ public final class TableAdminHandlers {
 
   /** Returns the id of the operation, which has completed. */
   long run(OperationRequest operation, GatewayCall call) {
+    boolean attends = version.allows(ClusterVersion.V10);
     call.beginChange();
     OperationRequest timed =
         call.timeLeft()
@@ -180,10 +182,7 @@ public final class TableAdminHandlers {
             .map(operation::withDeadline)
             .orElse(operation)
             .withSubmitter(submitterOf(call));
-    return (version.allows(ClusterVersion.V10)
-            ? admin.attend(timed, call.end())
-            : admin.run(timed, call.end()))
-        .getId();
+    return (attends ? admin.attend(timed, call.end()) : admin.run(timed, call.end())).getId();
   }
 
   /**

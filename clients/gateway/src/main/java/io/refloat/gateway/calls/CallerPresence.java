@@ -21,6 +21,7 @@ final class CallerPresence {
   private final CompletableFuture<?> end;
   private final Runnable onAnswer;
   private final Environment environment;
+  private volatile long askedNanos;
   private volatile long untilNanos;
 
   private CallerPresence(
@@ -30,6 +31,7 @@ final class CallerPresence {
     this.onAnswer = onAnswer;
     this.environment = environment;
     untilNanos = environment.nanos();
+    askedNanos = untilNanos;
   }
 
   /** Pings until the call's {@code end}. */
@@ -44,6 +46,13 @@ final class CallerPresence {
     return environment.nanos() - untilNanos < 0;
   }
 
+  /**
+   * When the last question that has been answered was put, if it {@linkplain #isShown is shown}.
+   */
+  long askedNanos() {
+    return askedNanos;
+  }
+
   /** A slow answer lengthens only the next lease, which a caller that has left never gets. */
   private void ask(Duration lastRoundTrip) {
     if (end.isDone()) {
@@ -56,6 +65,7 @@ final class CallerPresence {
             .ping()
             .thenRun(
                 () -> {
+                  askedNanos = asked;
                   untilNanos = asked + lease.toNanos();
                   onAnswer.run();
                   Duration took = environment.since(asked);

@@ -17,12 +17,14 @@ import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.CallerPings;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One call, from its first byte until its stream has closed. Its handler runs on a thread of its
  * own, and the methods here throw once the call has ended, which is how a handler is stopped.
  */
-public final class GatewayCall {
+public final class GatewayCall implements RemoteCaller {
   private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
 
   private static final Status LATE =
@@ -57,6 +59,7 @@ public final class GatewayCall {
   private final Reservation forCopy;
 
   private final ClientLibrary library;
+  private final boolean isRetry;
   private final PinCookie pinCookie;
   private final Environment environment;
 
@@ -82,6 +85,7 @@ public final class GatewayCall {
 
   GatewayCall(CallMemory memory, Metadata headers, Environment environment) {
     library = ClientLibrary.of(headers);
+    isRetry = LateAttempts.isRetry(headers);
     pinCookie = new PinCookie(headers);
     account = memory.open(this::evict);
     onStream = account.reserve();
@@ -144,16 +148,31 @@ public final class GatewayCall {
 
   /** Waits for fresh proof that the caller has not given up. */
   public void awaitCaller() {
-    while (!isCallerWaiting()) {
+    while (!isWaiting()) {
       checkAlive();
       stallWhile(news::await);
     }
   }
 
-  /** Whether there is such proof now. Never blocks. */
-  public boolean isCallerWaiting() {
+  /** Whether there is such proof now. */
+  @Override
+  public boolean isWaiting() {
+    return presence().isShown();
+  }
+
+  @Override
+  public OptionalLong waitedAtNanos() {
+    return OptionalLong.of(presence().askedNanos());
+  }
+
+  @Override
+  public OptionalLong retriedAtNanos() {
+    return isRetry ? OptionalLong.of(beganNanos) : OptionalLong.empty();
+  }
+
+  private CallerPresence presence() {
     CallerPresence known = presence;
-    return (known == null ? pingCaller() : known).isShown();
+    return known == null ? pingCaller() : known;
   }
 
   /** Comes before anything that has an effect. Until then the call may be told that it had none. */

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
  */
 final class LateAttempts {
   private static final Metadata.Key<String> BEGAN = key("bigtable-client-attempt-epoch-usec");
+  private static final Metadata.Key<String> ATTEMPT = key("bigtable-attempt");
   private static final Metadata.Key<String> FEATURES = key("bigtable-features");
   private static final List<Metadata.Key<String>> OF_PROXIES =
       List.of(key("x-forwarded-for"), key("x-forwarded-proto"), key("forwarded"), key("via"));
@@ -90,6 +91,11 @@ final class LateAttempts {
   static long beganMicros(Metadata headers) {
     long began = number(headers, BEGAN).orElse(-1);
     return began > LATEST_MICROS ? -1 : began;
+  }
+
+  /** Whether the caller's library says that it has given up an earlier attempt of this call. */
+  static boolean isRetry(Metadata headers) {
+    return number(headers, ATTEMPT).orElse(0) > 0;
   }
 
   /** With RetryInfo, clients also repeat what they otherwise never would, such as an increment. */

@@ -17,9 +17,11 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.CallMemory.Reservation;
+import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.RowTransactions.Decision;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
 public final class WriteHandlers {
@@ -56,6 +59,7 @@ public final class WriteHandlers {
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
     Table table = table(request.getTableName(), request.getAppProfileId(), call);
+    learnVersionFor(Stream.of(request.getIdempotency()));
     apply(
         table,
         RowMutations.atLeastOne(
@@ -73,6 +77,7 @@ public final class WriteHandlers {
     if (request.getEntriesCount() == 0 || request.getEntriesCount() > Limits.MAX_BATCH_ITEMS) {
       throw invalid("a batch has from 1 to " + Limits.MAX_BATCH_ITEMS + " entries");
     }
+    learnVersionFor(request.getEntriesList().stream().map(MutateRowsRequest.Entry::getIdempotency));
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
       var bulk = new BulkWrite(request.getEntriesList(), it -> tokenOf(it, table), call);
@@ -127,6 +132,15 @@ public final class WriteHandlers {
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
+  /** A refused token reaches no server, so no reply would ever tell of a version that takes it. */
+  private void learnVersionFor(Stream<Idempotency> tokens) {
+    if (version.active().isPresent()
+        && !version.allows(ClusterVersion.V9)
+        && tokens.anyMatch(it -> !it.getToken().isEmpty())) {
+      new FreshVersion(version, client.admin()).refresh();
+    }
+  }
+
   private Optional<IdempotencyToken> tokenOf(Idempotency given, Table table) {
     return IdempotencyToken.of(given, table.name(), version, environment);
   }
@@ -170,8 +184,6 @@ public final class WriteHandlers {
     return call.pinAcrossAttempts(client.table(names.table(resource, appProfile)))
         .awaited()
         .abandoningWritesWhen(
-            call.end(),
-            () -> call.timeLeft().or(() -> Optional.of(NO_DEADLINE)),
-            call::isCallerWaiting);
+            call.end(), () -> call.timeLeft().or(() -> Optional.of(NO_DEADLINE)), call);
   }
 }

@@ -55,6 +55,7 @@ public final class HostedShard {
   private volatile @Nullable KeySample keySample;
   private volatile @Nullable RecentEdits recentEdits;
   private volatile boolean isHandedOver;
+  private volatile long openedNanos;
   private boolean hasServed;
   private @Nullable Requested lastFlush;
   private @Nullable Requested lastCompaction;
@@ -101,6 +102,11 @@ public final class HostedShard {
   public @Nullable Shard serving() {
     Phase now = phase;
     return now == Phase.SERVING || now == Phase.CLOSING ? loaded : null;
+  }
+
+  /** When it began {@linkplain #serving serving}, if it has. */
+  public long openedNanos() {
+    return openedNanos;
   }
 
   /** The shard, if it is in memory, whether it serves yet or not. */
@@ -263,6 +269,7 @@ public final class HostedShard {
       if (phase != Phase.OPENING || host.lifetime().isOver()) {
         return;
       }
+      openedNanos = host.lifetime().environment().nanos();
       phase = Phase.SERVING;
       hasServed = true;
     }

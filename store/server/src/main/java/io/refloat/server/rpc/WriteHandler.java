@@ -43,6 +43,7 @@ public final class WriteHandler {
   private final ReadLease lease;
   private final VersionGate version;
   private final TransitTime transit;
+  private final RetriedRows retried = new RetriedRows();
 
   public WriteHandler(
       HostedShards shards,
@@ -66,7 +67,11 @@ public final class WriteHandler {
   }
 
   WriteReply refuseAsHeldUp(WriteRequest request) {
-    return refuse(request, RequestRefusals.HELD_UP).toBuilder().setNow(transit.now()).build();
+    var reply = refuse(request, RequestRefusals.HELD_UP).toBuilder().setNow(transit.now());
+    if (version.allows(ClusterVersion.V10)) { // this is the first that an idle gateway hears
+      reply.getProgressBuilder().setClusterVersion(version.activeAtLeast().number());
+    }
+    return reply.build();
   }
 
   static WriteReply refuse(WriteRequest request, Refusal refusal) {
@@ -91,7 +96,12 @@ public final class WriteHandler {
   }
 
   private Supplier<Outcome> begin(
-      WriteRequest request, int index, Sender sender, FamilyNews news, ReadScope scope) {
+      WriteRequest request,
+      long arrivedNanos,
+      int index,
+      Sender sender,
+      FamilyNews news,
+      ReadScope scope) {
     if (host.lifetime().isOver()) {
       return refusing(RequestRefusals.NOT_HERE);
     }
@@ -117,11 +127,18 @@ public final class WriteHandler {
           }
           Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
           Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
-          yield overload == null
-              ? new Begun(
-                  familySetFor(request.getChanges(index), here.hosted()),
-                  here.shard().write(change, scope))
-              : refusing(overload);
+          if (overload != null) {
+            yield refusing(overload);
+          }
+          long familySet = familySetFor(sent, here.hosted());
+          var times =
+              new RetriedRows.Times(
+                  request.getSentAt().getNanos(), arrivedNanos, here.hosted().openedNanos());
+          var outcome =
+              retried.unlessOvertaken(sent, times, () -> here.shard().write(change, scope));
+          yield outcome == null
+              ? refusing(RequestRefusals.OVERTAKEN)
+              : new Begun(familySet, outcome);
         }
       };
     } catch (ReadScope.WouldWaitException e) {
@@ -174,6 +191,7 @@ public final class WriteHandler {
     private final WriteRequest request;
     private final FamilyNews news;
     private final Sender sender = Callers.hashed(Sender::new);
+    private final long arrivedNanos = host.lifetime().environment().nanos();
 
     ChangeBatch(WriteRequest request) {
       news = new FamilyNews(request.getLearnsFamilies() && version.allows(ClusterVersion.V9));
@@ -205,7 +223,7 @@ public final class WriteHandler {
 
     @Override
     public Supplier<Outcome> begin(int index, ReadScope scope) {
-      return WriteHandler.this.begin(request, index, sender, news, scope);
+      return WriteHandler.this.begin(request, arrivedNanos, index, sender, news, scope);
     }
 
     @Override

@@ -8,9 +8,13 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.RemoteCaller;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +47,50 @@ class HeldUpWriteTest {
           assertThat(table.get("r")).isPresent();
           assertThat(delete).isCompletedExceptionally();
         });
+  }
+
+  /** Its gateway believes for a moment longer that the caller waits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norAfterItsRetry(boolean shardMoves) {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Environment clock = cluster.simulation.driver();
+          cluster.sleep(ofSeconds(1));
+          long answered = clock.nanos();
+          cluster.sleep(ofMillis(1));
+
+          new Asked(clock::nanos, OptionalLong.of(clock.nanos())).delete(table).get();
+          table.write(RowChange.of("r").put("f", "q", "newer"));
+          if (shardMoves) {
+            cluster.kill(cluster.ownerOf("t").getName());
+          }
+          var first = new Asked(() -> answered, OptionalLong.empty()).delete(table);
+          cluster.await("the first attempt has ended", first::isDone);
+          assertThat(table.get("r")).isPresent();
+
+          new Asked(clock::nanos, OptionalLong.empty()).delete(table).get();
+          assertThat(table.get("r")).isEmpty();
+        });
+  }
+
+  private record Asked(LongSupplier answered, OptionalLong retriedAtNanos) implements RemoteCaller {
+    @Override
+    public boolean isWaiting() {
+      return true;
+    }
+
+    @Override
+    public OptionalLong waitedAtNanos() {
+      return OptionalLong.of(answered.getAsLong());
+    }
+
+    CompletableFuture<?> delete(Table table) {
+      return table
+          .abandoningWritesWhen(new CompletableFuture<>(), () -> Optional.of(ofSeconds(20)), this)
+          .writeAsync(RowChange.of("r").deleteRow());
+    }
   }
 
   /** As when a connection breaks, which is long before the deadline. */
