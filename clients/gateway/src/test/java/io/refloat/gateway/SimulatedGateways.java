@@ -98,7 +98,6 @@ final class SimulatedGateways {
     this.simulation = simulation;
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
     var completed = Operation.newBuilder().setState(Operation.State.COMPLETED).build();
-    var status = ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.V9.number()).build();
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
