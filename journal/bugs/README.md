@@ -449,3 +449,12 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | fixed |
+| RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed |
+| RD2, RD3 | [A large bulk load cost the coordinator unbounded memory and time](large-loads-outgrew-the-coordinator.md) | fixed |
+| RD4 | [A refusal for want of a version denied a copy that was still on its way](early-refusal-spoke-for-a-late-copy.md) | fixed |
+| RD5 | [A damaged certificate was taken up as a renewal](damaged-certificate-was-taken-up.md) | fixed |
+| RD6 | [A doubled echo passed for a new sign of life](doubled-echo-counted-twice.md) | fixed |
+| RD7 | [Slow heartbeats put off the verdict on a hung disk](slow-heartbeats-hid-a-hung-disk.md) | fixed |
+| RD8, RD9 | [Batches mishandled the client's own limit on memory](batches-met-the-clients-own-limit.md) | fixed |
+| RD10, RD11 | [Two kinds of input were altered in silence](input-was-rounded-in-silence.md) | fixed |
+| RD12, RD13, RD14 | [Three failures were told wrongly](three-failures-were-told-wrongly.md) | fixed |

@@ -31,6 +31,11 @@ public interface RowTransport {
     return gets.stream().map(get -> get(table, get)).toList();
   }
 
+  /** The memory for unanswered requests, past which they fail. */
+  default long maxOutstandingBytes() {
+    return Long.MAX_VALUE;
+  }
+
   CompletableFuture<ScanReply> scan(String table, ScanRequest scan);
 
   /** Scans that have one timeout between them, which begins now: the pieces of one row. */

@@ -9,15 +9,7 @@ import java.util.List;
  * condition or a filter, without which the answer would be wrong, so such a request is refused.
  */
 public final class UnknownFields {
-  /** Every release has said this, and clients know the refusal by it. */
-  private static final String TOO_NEW = "this client is too new";
-
   private UnknownFields() {}
-
-  /** Whether a failure's message tells of a {@link #refusalOf}. */
-  public static boolean areRefusedBy(Throwable failure) {
-    return String.valueOf(failure.getMessage()).contains(TOO_NEW);
-  }
 
   /** Looks at no message inside this one, and is cheap enough for every item of a request. */
   public static boolean areIn(MessageOrBuilder message) {
@@ -26,7 +18,7 @@ public final class UnknownFields {
 
   /** What to tell the sender of a message that they {@link #areIn}. */
   public static String refusalOf(MessageOrBuilder message) {
-    return TOO_NEW
+    return TooNew.FOR_THE_BUILD
         + ": the cluster does not know the fields %s of %s. Upgrade the cluster first"
             .formatted(
                 message.getUnknownFields().asMap().keySet().stream().limit(10).toList(),

@@ -10,8 +10,8 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
+import io.refloat.protocol.TooNew;
 import io.refloat.protocol.UndoNames;
-import io.refloat.protocol.UnknownFields;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
@@ -444,8 +444,8 @@ public final class Admin {
   }
 
   /**
-   * A denial, or an older build's refusal of a field, comes before the coordinator looks at the
-   * token, so it speaks only for its own copy.
+   * A denial, or a refusal of what is too new, uses up no token, so it speaks only for its own
+   * copy.
    */
   private <Q, R> CompletableFuture<R> change(
       MethodDescriptor<Q, R> method, Q request, CompletableFuture<?> left) {
@@ -458,7 +458,7 @@ public final class Admin {
         .exceptionally(
             failure -> {
               RefloatException told = RefloatException.from(failure, true);
-              throw (told.code() == Code.PERMISSION_DENIED || UnknownFields.areRefusedBy(told))
+              throw (told.code() == Code.PERMISSION_DENIED || TooNew.isWhy(told))
                       && copies.get() > 1
                   ? told.inDoubt("at a second try")
                   : told;

@@ -9,7 +9,7 @@ public final class BatchException extends RefloatException {
 
   BatchException(SortedMap<Integer, RefloatException> failures, int size, RefloatException first) {
     super(
-        first.code(),
+        first,
         failures.size() < size
                 || failures.values().stream().anyMatch(f -> f.effect() != Effect.NONE)
             ? Effect.UNKNOWN

@@ -16,6 +16,9 @@ public record Family(String name, int maxVersions, Duration maxAge) {
       throw RefloatException.invalid(
           "family '" + name + "' must keep at least 1 version, for a time that is not negative");
     }
+    if (!maxAge.isZero() && TimeUnit.MICROSECONDS.convert(maxAge) == 0) {
+      throw RefloatException.invalid("the age of family '" + name + "' is under a microsecond");
+    }
   }
 
   /** One version, kept for ever. */

@@ -370,7 +370,7 @@ public final class OperationRequest {
     if (token.isEmpty()) {
       throw RefloatException.invalid("the token is empty, so it would not make a repeat safe");
     }
-    return new OperationRequest(message.toBuilder().setToken(token));
+    return new OperationRequest(message.toBuilder().setTokenBytes(Utf8Text.bytesOf(token)));
   }
 
   /** Who is to be recorded as having submitted it. Under TLS the certificate says that instead. */

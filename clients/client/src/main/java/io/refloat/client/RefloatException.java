@@ -72,6 +72,14 @@ public class RefloatException extends RuntimeException {
     this.retryAfter = null;
   }
 
+  /** A failure that follows from {@code first}, and so has its code and its advice. */
+  RefloatException(RefloatException first, Effect effect, String message) {
+    super(message);
+    this.code = first.code;
+    this.effect = effect;
+    this.retryAfter = first.retryAfter;
+  }
+
   /** A refusal for overload has no stack trace, which would cost more than the request did. */
   private RefloatException(@Nullable String message, Duration retryAfter) {
     super(message, null, false, false);

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.BlockingCaller;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private static final WriteResult APPLIED = new WriteResult(true, List.of());
   private static final int GETS_AT_ONCE = 4_096;
+  private static final int BATCHES_OF_GETS_IN_MEMORY = 16;
 
   private final String name;
   private final RowTransport router;
@@ -264,7 +266,7 @@ public final class Table {
     Table batch = awaited().pinned();
     var found = new ArrayList<Optional<Row>>(rows.size());
     // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
-    for (List<ByteString> part : Lists.partition(rows, GETS_AT_ONCE)) {
+    for (List<ByteString> part : Lists.partition(rows, getsAtOnce(rows, cells))) {
       for (var get : BlockingCaller.sendAll(() -> batch.sendGets(part, cells))) {
         found.add(RefloatException.await(get, false));
       }
@@ -275,6 +277,15 @@ public final class Table {
   /** Like {@link #getAll}, but each read succeeds or fails alone. An invalid key sends none. */
   public List<CompletableFuture<Optional<Row>>> getAllAsync(List<ByteString> rows, Cells cells) {
     return pinned().sendGets(rows, cells);
+  }
+
+  private int getsAtOnce(List<ByteString> rows, Cells cells) {
+    long bytesOfEach =
+        rows.stream().mapToLong(ByteString::size).max().orElse(0)
+            + cells.selection.getSerializedSize()
+            + Limits.ITEM_OVERHEAD_BYTES;
+    long fitting = router.maxOutstandingBytes() / BATCHES_OF_GETS_IN_MEMORY / bytesOfEach;
+    return (int) Math.max(1, Math.min(fitting, GETS_AT_ONCE));
   }
 
   private List<CompletableFuture<Optional<Row>>> sendGets(List<ByteString> rows, Cells cells) {

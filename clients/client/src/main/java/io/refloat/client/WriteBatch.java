@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * sent, so no caller may be given them.
  */
 final class WriteBatch {
+  private static final RefloatException ABORTED =
+      new RefloatException(Code.ABORTED, Effect.NONE, "aborted");
+
   private final Function<List<Change>, List<CompletableFuture<Outcome>>> send;
   private final List<CompletableFuture<Outcome>> outcomes;
 
   /** For each change that waits: nothing once it may be sent, or why it never will be. */
-  private final List<CompletableFuture<Optional<Code>>> turns = new ArrayList<>();
+  private final List<CompletableFuture<Optional<RefloatException>>> turns = new ArrayList<>();
 
   WriteBatch(
       List<RowChange> changes, Function<List<Change>, List<CompletableFuture<Outcome>>> send) {
@@ -62,12 +65,13 @@ final class WriteBatch {
 
   /** Fails the changes that still wait for an earlier one. */
   void sendNoMore() {
-    turns.forEach(turn -> turn.complete(Optional.of(Code.ABORTED)));
+    turns.forEach(turn -> turn.complete(Optional.of(ABORTED)));
     turns.clear();
   }
 
   private CompletableFuture<Outcome> sendAfter(CompletableFuture<Outcome> before, Change change) {
-    CompletableFuture<Optional<Code>> turn = before.handle((outcome, failure) -> obstacle(failure));
+    CompletableFuture<Optional<RefloatException>> turn =
+        before.handle((outcome, failure) -> obstacle(failure));
     turns.add(turn);
     return turn.thenCompose(
         obstacle -> {
@@ -79,15 +83,15 @@ final class WriteBatch {
         });
   }
 
-  private static Optional<Code> obstacle(@Nullable Throwable failure) {
+  private static Optional<RefloatException> obstacle(@Nullable Throwable failure) {
     if (failure == null) {
       return Optional.empty();
     }
     RefloatException earlier = RefloatException.from(failure, true);
     if (earlier.code() != Code.INVALID) {
-      return Optional.of(earlier.code());
+      return Optional.of(earlier);
     }
     // The next change is not at fault, and the one after it must not take it to be.
-    return earlier.effect() == Effect.NONE ? Optional.empty() : Optional.of(Code.ABORTED);
+    return earlier.effect() == Effect.NONE ? Optional.empty() : Optional.of(ABORTED);
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminTest {
   @Test
@@ -83,16 +84,19 @@ class AdminTest {
         });
   }
 
-  @Test
-  void soIsAnOlderCoordinatorsRefusalOfAField() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "this client is too new: the cluster does not know the fields [170] of SubmitRequest",
+        "that needs cluster version 6, and the cluster is at 5: see 'refloat upgrade status'"
+      })
+  void soIsARefusalThatAnUpgradeWouldEnd(String words) {
     Simulation.run(
         1,
         simulation -> {
           var cluster = new ScriptedCluster(simulation);
           var copies = new AtomicInteger();
-          Status refusal =
-              Status.INVALID_ARGUMENT.withDescription(
-                  "this client is too new: the cluster does not know the fields [170] of SubmitRequest");
+          Status refusal = Status.INVALID_ARGUMENT.withDescription(words);
           cluster.onSubmit =
               _ ->
                   failedFuture(

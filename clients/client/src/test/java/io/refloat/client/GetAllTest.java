@@ -37,6 +37,19 @@ class GetAllTest {
   }
 
   @Test
+  void longKeysDoNotOverfillTheClient() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var keys = IntStream.range(0, 2_000).mapToObj(i -> copyFromUtf8(i + "x".repeat(4_000)));
+
+          assertThat(table(simulation).getAll(keys.toList(), Cells.NEWEST))
+              .hasSize(2_000)
+              .allMatch(Optional::isPresent);
+        });
+  }
+
+  @Test
   void aReadThatFailsFailsTheBlockingBatchButOnlyItsOwnFuture() {
     Simulation.run(
         1,

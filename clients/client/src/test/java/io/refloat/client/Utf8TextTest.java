@@ -14,6 +14,8 @@ class Utf8TextTest {
     assertThat(RowChange.of(whole).row().toStringUtf8()).isEqualTo(whole);
     assertThatThrownBy(() -> RowChange.of(cut)).hasMessageContaining("UTF-8");
     assertThatThrownBy(() -> RowChange.of("r").put("f", cut, "v")).hasMessageContaining("UTF-8");
+    assertThatThrownBy(() -> OperationRequest.dropTable("t").withToken(cut))
+        .hasMessageContaining("UTF-8");
     assertThatThrownBy(() -> Scan.prefix(cut)).hasMessageContaining("UTF-8");
   }
 }

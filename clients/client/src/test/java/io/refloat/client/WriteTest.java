@@ -28,6 +28,27 @@ class WriteTest {
   private static final Outcome APPLIED = Outcome.getDefaultInstance();
 
   @Test
+  void aBatchThatIsRefusedForOverloadSaysWhenToTryAgain() {
+    run(
+        (simulation, cluster, server) -> {
+          Table table =
+              cluster.connect(ClientOptions.DEFAULT.withMaxOutstandingBytes(1_000)).table("t");
+          server.node.pause();
+          var _ = table.writeAsync(put("a"));
+
+          assertThatThrownBy(() -> table.writeAll(List.of(put("b"), put("b"))))
+              .isInstanceOfSatisfying(
+                  BatchException.class,
+                  refused -> {
+                    assertThat(refused.retryAfter()).isPresent();
+                    assertThat(refused.failures().values())
+                        .hasSize(2)
+                        .allMatch(it -> it.retryAfter().isPresent());
+                  });
+        });
+  }
+
+  @Test
   @KnownBug(id = "CN7", failsWith = "may have reached an earlier table")
   void aWriteThatBeganAfterItsTableWasMadeAgainReachesTheNewOneThoughItsReplyIsLost() {
     run(

@@ -80,9 +80,9 @@ public final class RefloatBinding extends DB {
       @Nullable Set<String> fields,
       Vector<HashMap<String, ByteIterator>> result) {
     ByteString start = ByteString.copyFromUtf8(startKey);
-    Scan scan = Scan.range(start, ByteString.EMPTY).select(cellsOf(fields)).limit(count);
     return attempt(
         () -> {
+          Scan scan = Scan.range(start, ByteString.EMPTY).select(cellsOf(fields)).limit(count);
           var rows = client().table(table).scan(scan).stream().toList();
           rows.forEach(row -> result.add(putFields(row, new HashMap<>())));
           return !checksScans || ScanCheck.passes(start, count, rows)
@@ -93,6 +93,10 @@ public final class RefloatBinding extends DB {
 
   @Override
   public Status update(String table, String key, Map<String, ByteIterator> values) {
+    return write(table, () -> puts(key, values));
+  }
+
+  private RowChange puts(String key, Map<String, ByteIterator> values) {
     RowChange change = RowChange.of(key);
     for (Map.Entry<String, ByteIterator> field : values.entrySet()) {
       change =
@@ -101,7 +105,7 @@ public final class RefloatBinding extends DB {
               ByteString.copyFromUtf8(field.getKey()),
               ByteString.copyFrom(field.getValue().toArray()));
     }
-    return write(table, change);
+    return change;
   }
 
   @Override
@@ -111,11 +115,15 @@ public final class RefloatBinding extends DB {
 
   @Override
   public Status delete(String table, String key) {
-    return write(table, RowChange.of(key).deleteRow());
+    return write(table, () -> RowChange.of(key).deleteRow());
   }
 
-  private Status write(String table, RowChange change) {
-    return attempt(() -> client().table(table).write(change).applied() ? Status.OK : Status.ERROR);
+  private Status write(String table, Supplier<RowChange> making) {
+    return attempt(
+        () -> {
+          RowChange change = making.get();
+          return client().table(table).write(change).applied() ? Status.OK : Status.ERROR;
+        });
   }
 
   private Cells cellsOf(@Nullable Set<String> fields) {

@@ -2,9 +2,12 @@ package io.refloat.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import com.sun.management.ThreadMXBean;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.operations.AttachFiles;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.KeepSnapshot;
 import io.refloat.coordinator.state.AssignmentEpoch;
@@ -28,11 +31,14 @@ import io.refloat.protocol.admin.SnapshotOrigin;
 import io.refloat.protocol.bulkload.RecordStagedFileRequest;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.memory.MemoryStorage;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +58,55 @@ class BookkeepingTest {
             return leaders.getLast();
           },
           Retention.within(1 << 20));
+
+  @Test
+  void aLoadIsRolledBackIfSplitsWouldMultiplyItsFilesPastTheHeap() {
+    int shards = 1_000;
+    List<RowKey> splits =
+        IntStream.range(1, shards).mapToObj(it -> new RowKey(Ints.toByteArray(it))).toList();
+    var create = new CreateTable("t", ClusterScenario.FAMILIES, splits);
+    done(rig.engine().transact(it -> it.submit(create)));
+    ClusterState state = rig.view().state();
+    change(new ClusterChange.LoadBegun(1, state.tableNamed("t").orElseThrow().id(), Duration.ZERO));
+    long count = Runtime.getRuntime().maxMemory() / 8 / 500 / shards;
+    List<Long> files = LongStream.rangeClosed(0, count).boxed().toList();
+    for (long file : files) {
+      String path = state.load(1).orElseThrow().pathOf(file);
+      change(new ClusterChange.FileStaged(1, new SortedFileRef(path, 1, RowKeyRange.ALL)));
+    }
+
+    assertThat(new AttachFiles("t", 1, files).refusal(state))
+        .hasValueSatisfying(it -> assertThat(it.message()).contains("heap"));
+    assertThat(new AttachFiles("t", 1, files.subList(0, files.size() / 2)).refusal(state))
+        .isEmpty();
+  }
+
+  @Test
+  void stagingAFileDoesNotCopyThoseBeforeIt() {
+    var create = new CreateTable("t", ClusterScenario.FAMILIES, List.of());
+    done(rig.engine().transact(it -> it.submit(create)));
+    ClusterState state = rig.view().state();
+    change(new ClusterChange.LoadBegun(1, state.tableNamed("t").orElseThrow().id(), Duration.ZERO));
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    var files =
+        IntStream.range(0, 20_000)
+            .mapToObj(it -> new SortedFileRef("f" + it, 1, RowKeyRange.ALL))
+            .toList();
+    var earlier = new ArrayList<List<SortedFileRef>>();
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (SortedFileRef file : files) {
+      state.apply(new ClusterChange.FileStaged(1, file), _ -> {});
+      if (earlier.size() < 3) {
+        earlier.add(state.load(1).orElseThrow().files());
+      }
+    }
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / files.size())
+        .isLessThan(4_000);
+    assertThat(state.load(1).orElseThrow().files()).isEqualTo(files);
+    assertThat(earlier.getLast()).isEqualTo(files.subList(0, 3));
+  }
 
   @Test
   void aSnapshotIsEitherKeptForLongerOrExpires() {

@@ -17,6 +17,7 @@ final class HttpFailure extends RuntimeException {
     String why = status.getDescription() == null ? status.toString() : status.getDescription();
     return switch (status.getCode()) {
       case NOT_FOUND -> new HttpFailure(HttpResponseStatus.NOT_FOUND, why);
+      case INVALID_ARGUMENT -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, why);
       case DEADLINE_EXCEEDED -> unavailable("the coordinator that was last active does not answer");
       default -> unavailable("the coordinator that was last active cannot answer (" + why + ")");
     };

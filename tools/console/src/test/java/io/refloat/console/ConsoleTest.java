@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -113,7 +114,16 @@ class ConsoleTest {
         .matches(it -> it.getRestoreSnapshot().getName().equals("s") && !it.getPurge());
   }
 
+  @Test
+  void aMistypedNameIsNotBlamedOnTheCoordinator() {
+    String path = "/api/snapshot?snapshot=a:b&token=k&action=restore";
+    assertThat(ask("POST", path, OWN_PAGE).status().code()).isEqualTo(400);
+  }
+
   private CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    if (request.getRestoreSnapshot().getName().equals("a:b")) {
+      return CompletableFuture.failedFuture(Status.INVALID_ARGUMENT.asRuntimeException());
+    }
     submitted.add(request);
     return completedFuture(SubmitReply.getDefaultInstance());
   }

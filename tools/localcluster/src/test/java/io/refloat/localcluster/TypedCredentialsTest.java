@@ -11,8 +11,10 @@ import io.refloat.protocol.security.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,24 @@ class TypedCredentialsTest {
   @BeforeEach
   void issue() throws IOException {
     CertificateAuthority.create(root, List.of(), Duration.ofDays(1));
+  }
+
+  @Test
+  void aRenewalWithOneWrongLetterIsNotTakenUp() throws IOException, GeneralSecurityException {
+    TlsCredentials running = TlsCredentials.read(folder());
+    Instant before = running.expiry();
+    new CertificateAuthority(root).issue(running.holder(), List.of(), Duration.ofHours(1));
+    byte[] signed = TlsFiles.read(folder()).chain().getFirst().getEncoded();
+    signed[signed.length - 1]++;
+    Files.writeString(
+        folder().resolve(TlsFiles.CERTIFICATE),
+        "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+            .formatted(Base64.getMimeEncoder().encodeToString(signed)));
+
+    running.look();
+
+    assertThat(running.expiry()).isEqualTo(before);
+    assertThat(running.hasTroubleWith(Part.CERTIFICATE)).isTrue();
   }
 
   @ParameterizedTest

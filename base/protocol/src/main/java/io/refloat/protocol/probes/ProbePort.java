@@ -110,7 +110,9 @@ public final class ProbePort implements AutoCloseable {
     } else if (kind == ECHO && datagram.getLong() == token) {
       long number = datagram.getLong();
       Sent probe = sent.get(slotOf(number));
-      if (probe != null && probe.number == number) {
+      if (probe != null
+          && probe.number == number
+          && sent.compareAndSet(slotOf(number), probe, null)) {
         probe.onEcho.run();
       }
     }

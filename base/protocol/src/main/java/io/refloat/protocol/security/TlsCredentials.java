@@ -130,6 +130,7 @@ public final class TlsCredentials {
       return;
     }
     files.requireSound(folder);
+    files.requireBegun(folder);
     if (files.holder().role() != holder().role()) {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }

@@ -81,9 +81,35 @@ public record TlsFiles(
     if (!keyFitsCertificate()) {
       throw unusable(folder, "the key is not the certificate's");
     }
-    var issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
-    if (authorities.stream().noneMatch(it -> it.getSubjectX500Principal().equals(issuer))) {
-      throw unusable(folder, AUTHORITIES + " lacks the certificate's own authority");
+    if (!isSignedByAnyOf(authorities, chain.get(chain.size() - 1))) {
+      throw unusable(
+          folder,
+          AUTHORITIES + " lacks the certificate's own authority, or one of the two is damaged");
+    }
+    if (!chain.subList(0, chain.size() - 1).stream()
+        .allMatch(it -> isSignedByAnyOf(chain, it) || isSignedByAnyOf(authorities, it))) {
+      throw unusable(folder, "a certificate in " + CERTIFICATE + " is not signed by the next");
+    }
+  }
+
+  /** For a renewal, which can wait until then while the old certificate serves. */
+  void requireBegun(Path folder) {
+    Instant start = chain.get(0).getNotBefore().toInstant();
+    if (start.isAfter(Instant.now())) {
+      throw unusable(folder, "the certificate is not valid until " + start);
+    }
+  }
+
+  private static boolean isSignedByAnyOf(List<X509Certificate> signers, X509Certificate signed) {
+    return signers.stream().anyMatch(signer -> isSignedBy(signer, signed));
+  }
+
+  private static boolean isSignedBy(X509Certificate signer, X509Certificate signed) {
+    try {
+      signed.verify(signer.getPublicKey());
+      return signer.getSubjectX500Principal().equals(signed.getIssuerX500Principal());
+    } catch (GeneralSecurityException e) {
+      return false;
     }
   }
 

@@ -27,6 +27,28 @@ class ProbesTest {
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
   @Test
+  void aDoubledEchoCountsOnce() throws IOException {
+    try (var network = new GrpcNetwork();
+        Network.Listener node = network.listen(ANY_PORT, new Routes());
+        var peer = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      peer.connect(InetAddress.getLoopbackAddress(), node.address().port());
+      peer.setSoTimeout(60_000);
+      var heard = new CopyOnWriteArrayList<String>();
+      for (String name : List.of("first", "second")) {
+        network.probe(new Address("127.0.0.1", peer.getLocalPort()), () -> heard.add(name));
+        var echo = new DatagramPacket(new byte[100], 100);
+        peer.receive(echo);
+        echo.getData()[2] = 'E';
+        peer.send(echo);
+        peer.send(echo);
+      }
+
+      await().until(() -> heard.contains("second"));
+      assertThat(heard).containsExactly("first", "second");
+    }
+  }
+
+  @Test
   void nodesThatListenEchoEachOthersProbes() {
     try (var one = new GrpcNetwork();
         var other = new GrpcNetwork();

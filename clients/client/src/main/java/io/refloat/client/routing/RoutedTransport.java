@@ -79,6 +79,11 @@ record RoutedTransport(
   }
 
   @Override
+  public long maxOutstandingBytes() {
+    return router.maxOutstandingBytes;
+  }
+
+  @Override
   public List<CompletableFuture<Got>> getAll(String table, List<Get> gets) {
     var requests = new ArrayList<Request>(gets.size());
     gets.forEach(get -> requests.add(new Request(RequestKind.GET, table, pin, get.getRow(), get)));

@@ -32,6 +32,7 @@ public final class Router implements AutoCloseable {
   private final Environment environment;
   private final Duration timeout;
   private final long windowNanos;
+  final long maxOutstandingBytes;
 
   private final OutstandingRequests outstanding;
   private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
@@ -70,6 +71,7 @@ public final class Router implements AutoCloseable {
     this.directReads = new DirectReads(new DirectBooks(), environment, TICK);
     this.environment = environment;
     this.timeout = timeout;
+    this.maxOutstandingBytes = maxOutstandingBytes;
   }
 
   public Receipts receipts() {

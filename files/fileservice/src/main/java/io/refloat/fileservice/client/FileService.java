@@ -151,7 +151,12 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FileWriter createFile(StoragePath path) {
-    return new ReplicatedFileWriter(nodes, names, retries, path);
+    return new ReplicatedFileWriter(
+        nodes,
+        names,
+        retries,
+        path,
+        file -> new ReplicatedFileReader(nodes, lookups, retries, path, file));
   }
 
   @Override

@@ -108,7 +108,11 @@ final class NodeDirectory implements AutoCloseable {
   }
 
   SegmentId newId() {
-    return new SegmentId(view().era(), ids.nextLong());
+    return new SegmentId(era(), ids.nextLong());
+  }
+
+  int era() {
+    return view().era();
   }
 
   Collection<FileNodeInfo> all() {

@@ -5,14 +5,17 @@ import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,13 @@ final class ReplicatedFileWriter implements FileWriter {
   /** One great sync at the end would hold up every log on the same disks. */
   private static final int BATCHES_PER_SYNC = 32;
 
+  /** An id expires after twelve, and a paced restore can take longer than that over one file. */
+  private static final int ERAS_OF_AN_ID = 8;
+
+  /** If storage itself has taken longer, the old copies would expire during the rewrite. */
+  private static final Duration LONGEST_REWRITE = Duration.ofMinutes(10);
+
+  private final Function<Segment, FileReader> readers;
   private final NodeDirectory nodes;
   private final NamespaceClient names;
   private final Retries retries;
@@ -38,13 +48,19 @@ final class ReplicatedFileWriter implements FileWriter {
   private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
   private @Nullable CopyStreams streams;
   private long batchesSent;
+  private Duration waited = Duration.ZERO;
   private boolean ended;
 
   /** From the first attempt on, the catalog may name the copies. */
   private boolean mayBeCommitted;
 
   ReplicatedFileWriter(
-      NodeDirectory nodes, NamespaceClient names, Retries retries, StoragePath path) {
+      NodeDirectory nodes,
+      NamespaceClient names,
+      Retries retries,
+      StoragePath path,
+      Function<Segment, FileReader> readers) {
+    this.readers = readers;
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
@@ -58,10 +74,7 @@ final class ReplicatedFileWriter implements FileWriter {
     checkOpen();
     while (bytes.hasRemaining()) {
       if (!batch.hasRemaining()) {
-        closeOnFailure(
-            () ->
-                awaitAtMost(
-                    sendBatch(++batchesSent % BATCHES_PER_SYNC == 0), MAX_BATCHES_IN_FLIGHT));
+        closeOnFailure(this::makeRoomInBatch);
       }
       int length = Math.min(bytes.remaining(), batch.remaining());
       batch.put(bytes.slice(bytes.position(), length));
@@ -97,6 +110,32 @@ final class ReplicatedFileWriter implements FileWriter {
       }
     }
     ended = true;
+  }
+
+  private void makeRoomInBatch() {
+    if (streams != null
+        && nodes.era() - streams.segment().id().era() >= ERAS_OF_AN_ID
+        && waited.compareTo(LONGEST_REWRITE) < 0) {
+      rewriteUnderANewId(streams);
+    }
+    long start = nodes.environment().nanos();
+    awaitAtMost(sendBatch(++batchesSent % BATCHES_PER_SYNC == 0), MAX_BATCHES_IN_FLIGHT);
+    waited = waited.plus(nodes.environment().since(start));
+  }
+
+  /** Copies all that was written, at full speed. The last batch is then unsent again. */
+  private void rewriteUnderANewId(CopyStreams old) {
+    FileReader written = readers.apply(finish());
+    old.close();
+    streams = null;
+    waited = Duration.ZERO;
+    try {
+      for (long at = 0; at < written.length(); at += BATCH_BYTES) {
+        write(written.read(at, BATCH_BYTES));
+      }
+    } finally {
+      maker.discard(old.segment());
+    }
   }
 
   private Segment finish() {

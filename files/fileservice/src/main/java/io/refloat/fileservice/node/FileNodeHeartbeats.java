@@ -110,8 +110,11 @@ final class FileNodeHeartbeats {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         folder.requireNotReplaced(); // ends the process, and with it the tokens of hidden copies
+        long start = environment.nanos();
         beat(self, pace);
-        probe.count(rest());
+        timing.rest(store.unrecorded()::takeNews);
+        // A turn that took longer was a pause of the process.
+        probe.count(Collections.min(List.of(environment.since(start), patience.plus(EVERY))));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -128,13 +131,6 @@ final class FileNodeHeartbeats {
     return timing.isCatalogLate()
         ? store.unrecorded().toList(it -> store.live(SegmentId.of(it.getSegment())).isPresent())
         : LengthList.getDefaultInstance();
-  }
-
-  /** Until the next beat is due, or may bring news. Returns how long that was, less any pause. */
-  private Duration rest() throws InterruptedException {
-    long start = environment.nanos();
-    timing.rest(store.unrecorded()::takeNews);
-    return Collections.min(List.of(environment.since(start), EVERY));
   }
 
   private void beat(NodeInfo self, RepairThrottle pace) {

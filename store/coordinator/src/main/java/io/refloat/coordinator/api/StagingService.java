@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 /** Clients renew their bulk loads here, and servers report the files that they have written. */
 public final class StagingService {
   private static final int MOST_FILES = 250_000;
-  private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int RECORDS_PER_LEASE = 12;
 
   private final Engine<ClusterState, ClusterChange, Effect> engine;
@@ -85,7 +84,7 @@ public final class StagingService {
             throw refusal("a bulk load has at most " + MOST_FILES + " files");
           }
           if (transaction.state().loads().stream().mapToLong(StagedLoad::heapBytes).sum()
-              >= MOST_HEAP_BYTES) {
+              >= StagedLoad.MOST_HEAP_BYTES) {
             throw refusal(
                 "the files of all bulk loads fill an eighth of the coordinator's heap; write fewer and larger ones, or enlarge it");
           }

@@ -138,7 +138,9 @@ public record AttachFiles(
     return state
         .load(load)
         .filter(it -> it.schema().name().equals(table))
-        .map(it -> it.misfitIn(state).or(() -> unknownFileOf(it)))
+        .map(
+            it ->
+                it.misfitIn(state).or(() -> unknownFileOf(it)).or(() -> it.excessIn(state, files)))
         .orElse(Optional.of(hasEnded()))
         .map(why -> new Refusal(Refusal.Kind.INVALID, why));
   }

@@ -8,6 +8,7 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.Step;
 import io.refloat.procedure.View;
+import io.refloat.protocol.TooNew;
 import java.util.Optional;
 
 /** A procedure that an operator can submit, and that the state of the cluster may rule out. */
@@ -35,8 +36,8 @@ public interface Refusable extends Procedure<ClusterState, ClusterChange, Effect
   default Refusable needing(ClusterVersion least, ClusterVersion active) {
     if (least.isAfter(active)) {
       throw new IllegalArgumentException(
-          "that needs cluster version %s, and the cluster is at %s: see 'refloat upgrade status'"
-              .formatted(least, active));
+          "%s %s, and the cluster is at %s: see 'refloat upgrade status'"
+              .formatted(TooNew.FOR_THE_VERSION, least, active));
     }
     return this;
   }

@@ -1,8 +1,9 @@
 package io.refloat.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.protocol.StorageLayout;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public record StagedLoad(
     long heapBytes) {
   /** What a file takes beside its keys, in the state and in the copy that is being saved. */
   private static final int BYTES_PER_FILE = 512;
+
+  /** For the files of all loads, and for what one adds to its shards. */
+  public static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** A load that is not renewed for so long has been abandoned. */
   public static final Duration LEASE = Duration.ofMinutes(1);
@@ -90,13 +94,28 @@ public record StagedLoad(
                     .formatted(it.name()));
   }
 
+  /** A file is listed by each shard that its rows have been split into since it was written. */
+  public Optional<String> excessIn(ClusterState state, List<Long> chosen) {
+    TableState table = state.table(schema.table());
+    Map<String, SortedFileRef> byPath = filesByPath();
+    long room = MOST_HEAP_BYTES / BYTES_PER_FILE;
+    for (long number : chosen) {
+      SortedFileRef file = requireNonNull(byPath.get(pathOf(number)));
+      room -= state.shardsIn(table, file.range()).count() - 1;
+      if (room < 0) {
+        return Optional.of(
+            "the table was split so often during the load that its files would fill the coordinator's heap; load them again");
+      }
+    }
+    return Optional.empty();
+  }
+
   StagedLoad renewedAt(Duration clock, int percentDone) {
     return new StagedLoad(id, schema, folder, clock, percentDone, sealed, stamps, files, heapBytes);
   }
 
   StagedLoad plus(SortedFileRef file) {
-    var more = new ArrayList<>(files);
-    more.add(file);
+    List<SortedFileRef> more = GrowingList.plus(files, file);
     return new StagedLoad(
         id, schema, folder, renewed, percent, sealed, stamps, more, heapBytes + heapBytesOf(file));
   }

@@ -98,7 +98,8 @@ public final class Output {
   synchronized void success() {
     finish(Map.of("ok", true));
     if (out.checkError()) {
-      throw new CommandFailure("cannot write to standard output");
+      throw new CommandFailure(
+          "cannot write to standard output; any change that was asked for has taken effect");
     }
   }
 

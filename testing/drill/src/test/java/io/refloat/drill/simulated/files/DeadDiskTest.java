@@ -26,6 +26,21 @@ class DeadDiskTest {
 
   @TempDir Path scratch;
 
+  @Test
+  void aHungDiskIsFoundAsSoonByANodeWhoseHeartbeatsAreSlow() {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        it -> {
+          FileNodeHost node = it.service.fileNodes.getFirst();
+          it.service.simulation.links().delay(node.name, Duration.ofMillis(200));
+          node.disk().set(Condition.STALLED);
+
+          it.await(25, status -> stateOf(node.name, status).equals(NodeStates.DEAD_DISK));
+        });
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"DEAD", "STALLED", "FAILING"})
   void filesThatNobodyReadsOutliveThreeDisksThatDieOneAfterAnother(Condition death) {
