@@ -1,6 +1,6 @@
 # A scanner's position passed an unread page, and a timeout could jam it
 
-Id: BC3, BC4. Status: fixed.
+Id: BC3, BC4, CN22. Status: fixed.
 
 Found by: an independent test of the fix of [CN4](scanner-misjudged-who-had-a-page.md) at `279dffef`, on real processes.
 
@@ -23,3 +23,8 @@ The position is the start of the oldest unread page that has rows. The page and 
 ## Cost
 
 A callback that asks for the position before it looks at its rows gets the start of its own page, and so would repeat that page on a new scan.
+
+## What the first fix missed
+
+An independent test at `99824313` found two more gaps (CN22). A stage that had taken over an unread page and was then given up left the position after that page. And the position ignored rows that an iterator had fetched but not returned.
+A page's start now moves back with the rows that it takes over, and an iterator's position is its next row. The two tests of `ScannerTest` that begin at `thePositionStaysBeforeAnUnreadPageThatAStageTookAndGaveUp` were seen to fail.

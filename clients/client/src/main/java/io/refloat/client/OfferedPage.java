@@ -64,7 +64,6 @@ final class OfferedPage {
   }
 
   private final CompletableFuture<List<Row>> page;
-  private final @Nullable ByteString start;
   private final Unread unread;
   private final Stage<List<Row>> first = new Stage<>();
 
@@ -72,6 +71,7 @@ final class OfferedPage {
   private final Map<Stage<?>, Thread> givenUp = new ConcurrentHashMap<>();
 
   // Changed under the lock of unread.
+  private volatile @Nullable ByteString start;
   private volatile @Nullable List<Row> taken;
   private boolean isWithdrawn;
 
@@ -89,6 +89,11 @@ final class OfferedPage {
 
   CompletableFuture<List<Row>> future() {
     return first;
+  }
+
+  /** Of its rows, with any that it has taken over. */
+  @Nullable ByteString start() {
+    return start;
   }
 
   boolean isHandedOver() {
@@ -138,6 +143,7 @@ final class OfferedPage {
       synchronized (unread) {
         if (taken == null && !isWithdrawn) {
           int place = unread.oldestFirst.indexOf(this);
+          start = unread.start().orElse(start);
           taken = unread.take(place < 0 ? unread.oldestFirst.size() : place, page.join());
           unread.oldestFirst.remove(this);
         }

@@ -127,13 +127,24 @@ public final class Scanner implements Iterable<Row> {
    * the scan's limit. It passes a page once its rows have been looked at, or got from a wait.
    */
   public Optional<ByteString> position() {
-    boolean isHandedOver =
-        offer == null
-            ? pending == null || pending.isCompletedExceptionally()
-            : offer.isHandedOver();
-    return unread
-        .start()
-        .or(() -> Optional.ofNullable(isHandedOver ? position : positionOfPending));
+    return unread.start().or(() -> Optional.ofNullable(positionOfReader()));
+  }
+
+  private @Nullable ByteString positionOfReader() {
+    if (offer != null) {
+      return offer.isHandedOver() ? position : offer.start();
+    }
+    return pending == null || pending.isCompletedExceptionally()
+        ? positionOfFetched()
+        : positionOfPending;
+  }
+
+  private @Nullable ByteString positionOfFetched() {
+    Row next = fetched.peek();
+    if (next == null) {
+      return position;
+    }
+    return scan.reversed() ? Scan.keyAfter(next.key()) : next.key();
   }
 
   /** For a get, which ends in its time however little of its row matches. Returns this one. */
@@ -152,7 +163,7 @@ public final class Scanner implements Iterable<Row> {
       return pending;
     }
     var page = new CompletableFuture<List<Row>>();
-    positionOfPending = position;
+    positionOfPending = positionOfFetched();
     if (fetched.isEmpty()) {
       fill(page, scans);
     } else {

@@ -80,6 +80,40 @@ class ScannerTest {
   }
 
   @Test
+  void thePositionStaysBeforeAnUnreadPageThatAStageTookAndGaveUp() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          var start = scanner.position();
+          CompletableFuture.allOf(scanner.nextPageAsync()).join();
+          var stage = scanner.nextPageAsync().thenApply(List::size);
+          assertThatThrownBy(() -> stage.get(0, TimeUnit.SECONDS))
+              .isInstanceOf(TimeoutException.class);
+          CompletableFuture.allOf(stage).join();
+
+          assertThat(scanner.position()).isEqualTo(start);
+        });
+  }
+
+  @Test
+  void andBeforeTheRowsThatAnIteratorHasLeft() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var page = ScanReply.newBuilder();
+          List.of("a", "b").forEach(key -> page.addRowsBuilder().setKey(copyFromUtf8(key)));
+          serverOfCells(cluster).onScan = _ -> page.build();
+          Scanner scanner = cluster.table().scan(Scan.all());
+
+          scanner.iterator().next();
+          assertThat(scanner.position()).contains(copyFromUtf8("b"));
+          scanner.nextPageAsync().cancel(false);
+          assertThat(scanner.position()).contains(copyFromUtf8("b"));
+        });
+  }
+
+  @Test
   void aPageThatIsTakenByResultNowDoesNotComeAgain() {
     withTable(
         table -> {
