@@ -1,6 +1,6 @@
 # A drop through a gateway was begun after its call had ended
 
-Id: CN11, BC2. Status: fixed.
+Id: CN11, BC2, CN18, CN19, CN23. Status: fixed.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -22,9 +22,13 @@ A caller whose connection breaks can still be overtaken within those 5 s, which 
 
 At first attendance was only in memory, and an independent test at `279dffef` lost a row by restarting the coordinator (BC2). It is now a flag of the stored submission. A successor begins the looks again, and commits no such operation until somebody has asked about it.
 
+An independent test at `99824313` lost a row in two more ways. Any question counted, so `op wait` kept a dead gateway's drop alive (CN19). Only one that says that it attends does now, and under TLS only from an admin or a node.
+And a gateway whose caller had left tried to cancel for just 5 s, and went on asking (CN18). It now stops asking at once, and repeats the cancellation until a coordinator has answered.
+The coordinator also stored the flag below version 10, where `67bf8071` takes it for that of an urgent operation (CN23). It now refuses such a submission.
+
 ## Tests
 
-`AttendedOperationsTest`. Two of its cases were seen to fail with the call that gateways made before, and the two with a takeover without their parts of the fix.
+`AttendedOperationsTest`. Two of its cases were seen to fail with the call that gateways made before, and the two with a takeover without their parts of the fix. So were those of CN18, CN19 and CN23.
 
 ## Cost
 

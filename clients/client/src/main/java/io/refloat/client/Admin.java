@@ -135,8 +135,20 @@ public final class Admin {
         RefloatException.await(
             () -> unless(left, () -> call(AdminGrpc.getGetTimeMethod(), asking)), false);
     long since = time.getMicros() - TimeUnit.MICROSECONDS.convert(environment.since(start));
-    return succeeded(
-        runWhile(request.attendedSince(since), left, id -> awaitEnd(id, ATTENDING_HOLD)));
+    return succeeded(runWhile(request.attendedSince(since), left, id -> attendWhile(id, left)));
+  }
+
+  /**
+   * A question that still seeks a coordinator ends with {@code left}, or it would vouch for the
+   * caller.
+   */
+  private Operation attendWhile(long id, CompletableFuture<?> left) {
+    GetOperationRequest request = question(id, ATTENDING_HOLD).setAttends(true).build();
+    Operation operation;
+    do {
+      operation = awaitAnswer(request, left);
+    } while (!hasEnded(operation));
+    return operation;
   }
 
   /**
@@ -151,7 +163,7 @@ public final class Admin {
       OperationRequest request, CompletableFuture<?> left, LongFunction<Operation> waiting) {
     long id = RefloatException.await(() -> submitAsync(request, left, Runnable::run), true);
     CompletableFuture<?> cancellation =
-        left.thenRun(() -> environment.start("cancel", () -> tryToCancel(id)));
+        left.thenRun(() -> environment.start("cancel", () -> insistOnCancelling(id)));
     Operation operation = waiting.apply(id);
     cancellation.cancel(false);
     return operation;
@@ -209,43 +221,42 @@ public final class Admin {
    * says nothing of the operation, so its effect is unknown.
    */
   public Operation await(long id) {
-    return awaitEnd(id, LONGEST_HOLD);
-  }
-
-  private Operation awaitEnd(long id, Duration hold) {
     Operation operation;
     do {
-      operation = await(id, hold);
+      operation = await(id, LONGEST_HOLD);
     } while (!hasEnded(operation));
     return operation;
   }
 
   /** The operation once it has ended, or as it stands after {@code wait}, at most 5 s. */
   public Operation await(long id, Duration wait) {
+    return awaitAnswer(question(id, wait).build(), new CompletableFuture<>());
+  }
+
+  private GetOperationRequest.Builder question(long id, Duration wait) {
+    Duration hold = Collections.min(List.of(wait, LONGEST_HOLD, timeout.dividedBy(2)));
+    return GetOperationRequest.newBuilder().setId(id).setWaitMillis((int) hold.toMillis());
+  }
+
+  private Operation awaitAnswer(GetOperationRequest request, CompletableFuture<?> left) {
     try {
-      return fetch(id, Collections.min(List.of(wait, LONGEST_HOLD, timeout.dividedBy(2))));
+      return fetch(request, left);
     } catch (RefloatException e) {
-      throw e.inDoubt("while waiting for operation " + id);
+      throw e.inDoubt("while waiting for operation " + request.getId());
     }
   }
 
   public Operation operation(long id) {
-    return fetch(id, Duration.ZERO);
+    return fetch(question(id, Duration.ZERO).build(), new CompletableFuture<>());
   }
 
-  private Operation fetch(long id, Duration wait) {
-    Operation operation =
-        ask(
-            AdminGrpc.getGetOperationMethod(),
-            GetOperationRequest.newBuilder()
-                .setId(id)
-                .setWaitMillis((int) wait.toMillis())
-                .build());
+  private Operation fetch(GetOperationRequest request, CompletableFuture<?> left) {
+    Operation operation = ask(AdminGrpc.getGetOperationMethod(), request, left);
     if (!receipts.recognises(operation)) {
       throw new RefloatException(
           Code.INTERNAL,
           Effect.NONE,
-          "the cluster has lost operation " + id + ": see 'refloat lost list'");
+          "the cluster has lost operation " + request.getId() + ": see 'refloat lost list'");
     }
     return operation;
   }
@@ -281,6 +292,18 @@ public final class Admin {
     return RefloatException.await(
             () -> change(AdminGrpc.getCancelMethod(), request, new CompletableFuture<>()), true)
         .getAccepted();
+  }
+
+  /** Until a coordinator has answered, or this client is closed. */
+  private void insistOnCancelling(long id) {
+    try {
+      cancel(id);
+    } catch (RefloatException e) {
+      if (e.code() == Code.TIMED_OUT || e.code() == Code.OVERLOADED) {
+        environment.after(
+            ATTENDING_HOLD, () -> environment.start("cancel", () -> insistOnCancelling(id)));
+      }
+    }
   }
 
   /** Does not wait long for a coordinator, and says nothing of a failure. */
@@ -432,8 +455,16 @@ public final class Admin {
   }
 
   private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {
+    return ask(method, request, new CompletableFuture<>());
+  }
+
+  private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request, CompletableFuture<?> left) {
     try {
-      return RefloatException.await(() -> call(method, request), false);
+      return RefloatException.await(
+          () ->
+              callWithin(
+                  timeout, limit -> unless(left, () -> coordinator.call(method, request, limit))),
+          false);
     } finally {
       receipts.reportIfNeeded();
     }
@@ -472,8 +503,9 @@ public final class Admin {
       return CompletableFuture.failedFuture(ABANDONED.asRuntimeException());
     }
     CompletableFuture<R> reply = call.get();
+    // Not on left itself, which would keep every reply of a long wait.
     Callbacks.whenDone(
-        left,
+        CompletableFuture.anyOf(left, reply),
         (value, failure) -> {
           if (failure == null) {
             reply.completeExceptionally(ABANDONED.asRuntimeException());

@@ -38,6 +38,8 @@ import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -159,6 +161,10 @@ public final class AdminService {
                       Optional<Refusal> refusal = storable.refusalOnArrival(transaction);
                       refusal.ifPresent(it -> requireRoomFor(it, transaction));
                       Duration left = deadline.minus(timeUnderWay(request, transaction));
+                      if (isAttended
+                          && ClusterVersion.V10.isAfter(transaction.state().version().active())) {
+                        throw new IllegalArgumentException("attending needs cluster version 10");
+                      }
                       ProcedureId id =
                           transaction.submit(
                               storable,
@@ -247,7 +253,9 @@ public final class AdminService {
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
     var id = new ProcedureId(request.getId());
-    attendance.noteAskedAbout(id);
+    if (request.getAttends() && AccessControl.callerHas(AccessRole.ADMIN)) {
+      attendance.noteAskedAbout(id);
+    }
     if (!heldCalls.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new OverloadedException(MOST_HELD_CALLS + " callers wait for operations already"));

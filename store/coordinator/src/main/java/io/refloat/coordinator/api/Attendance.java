@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Cancels an attended operation once nobody asks about it. Its submitter has then died, and the
- * caller for whom that acted has been given an error.
+ * Cancels an attended operation once its submitter no longer asks about it. That has then died, and
+ * the caller for whom that acted has been given an error.
  */
 final class Attendance {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);

@@ -6,15 +6,21 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A proxy's operation must not delete what is written after its caller has had an error. */
 class AttendedOperationsTest {
@@ -74,6 +80,73 @@ class AttendedOperationsTest {
   }
 
   @Test
+  void anOperatorWhoWatchesDoesNotStandInForTheProxy() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Admin admin = cluster.client.admin();
+          long hold = admin.submit(holdTable("t"));
+          var proxy = new Proxy(cluster);
+          proxy.truncateWithin(Duration.ofMinutes(10));
+          cluster.sleep(ofSeconds(1));
+          long id = admin.operationsAfter(hold, true).getFirst().getId();
+          proxy.node.kill();
+          for (int second = 0; second < 15; second++) {
+            admin.await(id, ofSeconds(1));
+          }
+          table.write(PUT);
+
+          admin.cancel(hold);
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(table.get("row")).isPresent();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 8", "false, 8", "false, 200"})
+  void oneIsCancelledWhoseCallerLeftWhileNoCoordinatorAnswered(boolean attended, int seconds) {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          long hold =
+              cluster.client.admin().submit(holdTable("t").withDeadline(Duration.ofHours(1)));
+          var proxy = new Proxy(cluster);
+          proxy.truncateWithin(Duration.ofMinutes(10), attended);
+          cluster.sleep(ofSeconds(1));
+          cluster.kill(PlainCluster.COORDINATOR.host());
+          proxy.left.complete(true);
+          cluster.sleep(ofSeconds(seconds));
+          cluster.startCoordinator(cluster.storage);
+          cluster.sleep(ofSeconds(25));
+          table.write(PUT);
+
+          cluster.client.admin().cancel(hold);
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(table.get("row")).isPresent();
+        });
+  }
+
+  /** An older build would take the stored mark for that of an urgent operation. */
+  @Test
+  void noneIsAttendedBeforeVersion10() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.liveServers().forEach(cluster::kill);
+          cluster.kill(PlainCluster.COORDINATOR.host());
+          cluster.startCoordinator(
+              new MemoryStorage(cluster.simulation.node("other-storage")),
+              it -> it.withFirstVersion(ClusterVersion.V9));
+          var proxy = new Proxy(cluster);
+
+          proxy.truncateWithin(Duration.ofMinutes(10));
+
+          assertThat(proxy.failure.get()).hasMessageContaining("cluster version 10");
+        });
+  }
+
+  @Test
   void butNotWhileThatLives() {
     assertCellsAfterAWait(false, false, 0);
     assertCellsAfterAWait(false, true, 0);
@@ -109,6 +182,7 @@ class AttendedOperationsTest {
   private static final class Proxy {
     final SimulatedNode node;
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    final CompletableFuture<Boolean> left = new CompletableFuture<>();
     private final RefloatClient client;
 
     Proxy(PlainCluster cluster) {
@@ -119,12 +193,16 @@ class AttendedOperationsTest {
     }
 
     void truncateWithin(Duration deadline) {
+      truncateWithin(deadline, true);
+    }
+
+    void truncateWithin(Duration deadline, boolean attended) {
       var request = truncateTable("t").withDeadline(deadline);
-      node.start(
-          "call",
-          () ->
-              failure.complete(
-                  catchThrowable(() -> client.admin().attend(request, new CompletableFuture<>()))));
+      ThrowingCallable call =
+          attended
+              ? () -> client.admin().attend(request, left)
+              : () -> client.admin().run(request, left);
+      node.start("call", () -> failure.complete(catchThrowable(call)));
     }
   }
 }
