@@ -434,8 +434,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
-| CN11, BC2 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
-| CN14, BC1 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
+| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
+| CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
@@ -446,7 +446,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC23 | [Slow backups held every lane for a whole file](slow-backups-held-every-lane.md) | fixed |
 | OT13 | [An undo was deleted for room that it did not take](handovers-counted-as-disk.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
-| BC3, BC4 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
+| BC3, BC4, CN22 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
 | BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | fixed |
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed |

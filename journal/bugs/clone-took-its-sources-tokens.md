@@ -1,6 +1,6 @@
 # A clone dropped writes whose tokens only its source had seen
 
-Id: CN14, BC1. Status: fixed.
+Id: CN14, BC1, CN21. Status: fixed from cluster version 10.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -14,14 +14,16 @@ A shard keeps outcomes in its files, which a clone shares. A token was hashed wi
 
 ## Fix
 
-The table's name is part of the token. We left `start_time` out of it, since a caller that renews that at a retry would lose its protection. A table that is restored under its own name still knows its tokens.
+A table that is made from one of another name is marked in its schema, and servers mix its name into its tokens. We left `start_time` out of it, since a caller that renews that at a retry would lose its protection. A table that is restored under its own name still knows its tokens.
 
-Our first fix added the name only from cluster version 10, so that all gateways would switch together. An independent test at `279dffef` showed that they do not (BC1): an idle gateway hears of the version late, and retries across the switch were applied twice. A build now has one way to make the id.
+Our first fix added the name only from cluster version 10, so that all gateways would switch together. An independent test at `279dffef` showed that they do not (BC1): an idle gateway hears of the version late, and retries across the switch were applied twice.
+Our second had gateways always add it. An independent test at `99824313` showed that this only moved the switch to their restart (CN21). So a token's id must not change in a table's life, and the table now decides it.
+To look up both ids would have needed nothing stored, but a clone of a backup from version 9 would then still know its source's tokens.
 
 ## Tests
 
-`RetriedWriteTest.aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen`, seen to fail.
+`RetriedWriteTest.aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen` and `aTokenOutlastsTheUpgradeOfItsGateway`, both seen to fail.
 
 ## Cost
 
-A write whose attempts go through a gateway of `2e3b458a` and a later one is applied twice. `67bf8071` took no tokens.
+A clone that is made at version 9 still shares its source's tokens, since older servers and gateways cannot tell them apart. `67bf8071` took no tokens.

@@ -13,6 +13,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
 import io.refloat.knownbug.KnownBug;
 import java.time.Instant;
 import java.util.List;
@@ -52,6 +53,22 @@ class RetriedWriteTest extends BigtableTestCase {
 
     assertThat(cluster.direct.table(clone).get("r").orElseThrow().cells().getFirst().value())
         .isEqualTo(bytes("new"));
+  }
+
+  /** The first attempt is sent as a gateway of version 9 sends it. */
+  @Test
+  void aTokenOutlastsTheUpgradeOfItsGateway() {
+    cluster
+        .direct
+        .table(name)
+        .write(
+            RowChange.of("r").put("f", "q", "old").withIdempotencyToken(bytes("token-one"), 0, 0));
+    write("r", atServersTime("new"));
+    List<String> before = read("r");
+
+    var _ = again.mutateRow(withToken("token-one", atServersTime("old"), Instant.EPOCH));
+
+    assertThat(read("r")).isEqualTo(before);
   }
 
   private void assertAppliedOnce(MutateRowRequest put) {

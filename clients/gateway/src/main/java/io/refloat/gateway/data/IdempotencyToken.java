@@ -26,7 +26,7 @@ record IdempotencyToken(ByteString token, long firstSentMillis) {
 
   /** Empty if the caller has sent none. Throws if it cannot protect its write. */
   static Optional<IdempotencyToken> of(
-      Idempotency given, String table, VersionGate version, Environment environment) {
+      Idempotency given, VersionGate version, Environment environment) {
     if (given.equals(Idempotency.getDefaultInstance())) {
       return Optional.empty();
     }
@@ -44,9 +44,6 @@ record IdempotencyToken(ByteString token, long firstSentMillis) {
         || start > TimeUnit.MICROSECONDS.toSeconds(environment.wallMicros()) + MOST_SECONDS_AHEAD) {
       throw invalid("an idempotency token's start_time lies in the future, or before 1970");
     }
-    // A clone remembers what its source did, so the token must tell the two apart.
-    ByteString scope = ByteString.copyFromUtf8(table + "/");
-    return Optional.of(
-        new IdempotencyToken(scope.concat(given.getToken()), TimeUnit.SECONDS.toMillis(start)));
+    return Optional.of(new IdempotencyToken(given.getToken(), TimeUnit.SECONDS.toMillis(start)));
   }
 }

@@ -65,7 +65,7 @@ public final class WriteHandlers {
         RowMutations.atLeastOne(
             request.getRowKey(),
             request.getMutationsList(),
-            tokenOf(request.getIdempotency(), table),
+            tokenOf(request.getIdempotency()),
             call),
         call);
     return MutateRowResponse.getDefaultInstance();
@@ -80,7 +80,7 @@ public final class WriteHandlers {
     learnVersionFor(request.getEntriesList().stream().map(MutateRowsRequest.Entry::getIdempotency));
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
-      var bulk = new BulkWrite(request.getEntriesList(), it -> tokenOf(it, table), call);
+      var bulk = new BulkWrite(request.getEntriesList(), this::tokenOf, call);
       call.beginChange();
       bulk.apply(table, mutations -> apply(table, mutations, call), environment);
       bulk.sendOutcomes(out);
@@ -141,8 +141,8 @@ public final class WriteHandlers {
     }
   }
 
-  private Optional<IdempotencyToken> tokenOf(Idempotency given, Table table) {
-    return IdempotencyToken.of(given, table.name(), version, environment);
+  private Optional<IdempotencyToken> tokenOf(Idempotency given) {
+    return IdempotencyToken.of(given, version, environment);
   }
 
   private static boolean matches(CompiledFilter predicate, Row row, GatewayCall call) {

@@ -81,6 +81,7 @@ public final class StateWire {
             .setName(schema.name())
             .setVersion(schema.version())
             .setGranularity(schema.granularity())
+            .setHasOwnTokens(schema.hasOwnTokens())
             .addAllInheritedSteps(TimeWire.encodeInherited(schema.inherited()));
     for (FamilyDescriptor family : schema.families()) {
       var added =
@@ -111,7 +112,8 @@ public final class StateWire {
         message.getFamiliesList().stream().map(StateWire::family).toList(),
         message.getLastFamilyId(),
         message.getGranularity(),
-        TimeWire.decodeInherited(message.getInheritedStepsList()));
+        TimeWire.decodeInherited(message.getInheritedStepsList()),
+        message.getHasOwnTokens());
   }
 
   private static FamilyDescriptor family(FamilySchema message) {

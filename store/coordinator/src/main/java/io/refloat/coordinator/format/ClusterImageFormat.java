@@ -288,7 +288,8 @@ final class ClusterImageFormat {
         in.granularity(version > WITHOUT_GRANULARITY),
         version > BEFORE_V8
             ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
-            : InheritedSteps.NONE);
+            : InheritedSteps.NONE,
+        false);
   }
 
   private static void writeShard(StateEncoder out, ShardState shard) {

@@ -109,7 +109,10 @@ record SnapshotChanges(ClusterState state) {
       boolean allVersions,
       TableState.Stage stage) {
     TableDescriptor schema =
-        snapshot.head().schemaOf(state.nextTableId(), name, maxAgeMicros, allVersions);
+        snapshot
+            .head()
+            .schemaOf(
+                state.nextTableId(), name, maxAgeMicros, allVersions, state.version().active());
     List<SnapshotPart> parts = snapshot.parts();
     var table =
         new TableState(new TableState.Head(schema, schema.version(), stage, 0, parts.size()));

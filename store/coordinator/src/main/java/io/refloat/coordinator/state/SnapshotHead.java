@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.admin.SnapshotOrigin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +80,11 @@ public record SnapshotHead(
    * The schema of a table that is made of it. Shorter limits on age are raised to the given one.
    */
   TableDescriptor schemaOf(
-      TableId id, String table, Optional<Long> maxAgeMicros, boolean allVersions) {
+      TableId id,
+      String table,
+      Optional<Long> maxAgeMicros,
+      boolean allVersions,
+      ClusterVersion active) {
     var same =
         new TableDescriptor(
             id,
@@ -88,7 +93,9 @@ public record SnapshotHead(
             schema.families(),
             schema.lastFamilyId(),
             schema.granularity(),
-            schema.inherited());
+            schema.inherited(),
+            !ClusterVersion.V10.isAfter(active)
+                && (schema.hasOwnTokens() || !table.equals(schema.name())));
     if (maxAgeMicros.isEmpty() && !allVersions) {
       return same;
     }

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param version rises with each alter
  * @param lastFamilyId the highest that the table has ever used
+ * @param hasOwnTokens it stems from a table of another name, whose idempotency tokens do not count
  */
 public record TableDescriptor(
     TableId table,
@@ -20,19 +21,22 @@ public record TableDescriptor(
     List<FamilyDescriptor> families,
     int lastFamilyId,
     Granularity granularity,
-    InheritedSteps inherited) {
+    InheritedSteps inherited,
+    boolean hasOwnTokens) {
   public TableDescriptor {
     families = List.copyOf(families);
   }
 
   static TableDescriptor first(
       TableId table, String name, List<FamilyDescriptor> families, Granularity granularity) {
-    return new TableDescriptor(table, name, 0, List.of(), 0, granularity, InheritedSteps.NONE)
+    return new TableDescriptor(
+            table, name, 0, List.of(), 0, granularity, InheritedSteps.NONE, false)
         .altered(families, List.of());
   }
 
   TableDescriptor inheriting(InheritedSteps steps) {
-    return new TableDescriptor(table, name, version, families, lastFamilyId, granularity, steps);
+    return new TableDescriptor(
+        table, name, version, families, lastFamilyId, granularity, steps, hasOwnTokens);
   }
 
   public boolean hasFamily(String family) {
@@ -62,7 +66,14 @@ public record TableDescriptor(
       byName.put(family.name(), old == null ? family.withId(++lastId) : old.withLimitsOf(family));
     }
     return new TableDescriptor(
-        table, name, version + 1, List.copyOf(byName.values()), lastId, granularity, inherited);
+        table,
+        name,
+        version + 1,
+        List.copyOf(byName.values()),
+        lastId,
+        granularity,
+        inherited,
+        hasOwnTokens);
   }
 
   /**
@@ -80,7 +91,7 @@ public record TableDescriptor(
 
   TableDescriptor withFamilies(List<FamilyDescriptor> next) {
     return new TableDescriptor(
-        table, name, version + 1, next, lastFamilyId, granularity, inherited);
+        table, name, version + 1, next, lastFamilyId, granularity, inherited, hasOwnTokens);
   }
 
   /** From version 10, without the returned ranges that have none of these rows. */
@@ -89,6 +100,7 @@ public record TableDescriptor(
       return this;
     }
     List<FamilyDescriptor> fewer = families.stream().map(it -> it.forRows(range)).toList();
-    return new TableDescriptor(table, name, version, fewer, lastFamilyId, granularity, inherited);
+    return new TableDescriptor(
+        table, name, version, fewer, lastFamilyId, granularity, inherited, hasOwnTokens);
   }
 }

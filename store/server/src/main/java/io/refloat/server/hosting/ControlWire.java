@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.InheritedSteps;
@@ -76,7 +77,10 @@ public final class ControlWire {
         table.getFamiliesList().stream()
             .map(family -> decodeFamily(family, inherited, now))
             .toList(),
-        table.getGranularity() == Granularity.MILLIS);
+        table.getGranularity() == Granularity.MILLIS,
+        table.getHasOwnTokens()
+            ? Hashing.sha256().hashUnencodedChars(table.getName()).asLong()
+            : 0);
   }
 
   static CommandResult encode(CompletableFuture<CommandOutcome> result) {

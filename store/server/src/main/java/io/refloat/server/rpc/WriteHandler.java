@@ -130,12 +130,13 @@ public final class WriteHandler {
           if (overload != null) {
             yield refusing(overload);
           }
+          Change named = sent.hasSharedId() ? change.withTokenOf(here.hosted().schema()) : change;
           long familySet = familySetFor(sent, here.hosted());
           var times =
               new RetriedRows.Times(
                   request.getSentAt().getNanos(), arrivedNanos, here.hosted().openedNanos());
           var outcome =
-              retried.unlessOvertaken(sent, times, () -> here.shard().write(change, scope));
+              retried.unlessOvertaken(sent, times, () -> here.shard().write(named, scope));
           yield outcome == null
               ? refusing(RequestRefusals.OVERTAKEN)
               : new Begun(familySet, outcome);

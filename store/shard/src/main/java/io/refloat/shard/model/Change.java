@@ -26,6 +26,18 @@ public record Change(
     this(id, row, condition, mutations, false, FamilySet.NONE, 0);
   }
 
+  /** For one that is named by an idempotency token: the same, as that table knows it. */
+  public Change withTokenOf(Schema schema) {
+    return new Change(
+        id.within(schema.tokenScope()),
+        row,
+        condition,
+        mutations,
+        keepsFutureTimestamps,
+        pinned,
+        senderMicros);
+  }
+
   /** Whether it does the same whatever its row holds. */
   public boolean isBlind() {
     for (int i = 0; i < mutations.size(); i++) {

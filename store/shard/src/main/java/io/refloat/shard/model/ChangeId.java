@@ -22,6 +22,10 @@ public record ChangeId(
     this(client, number, stamp, finishedBelow, Sender.UNKNOWN);
   }
 
+  ChangeId within(long scope) {
+    return new ChangeId(client ^ scope, number, stamp, finishedBelow, sender, lastsFromArrival);
+  }
+
   /** As it is remembered. A higher stamp is always safe, since it raises the horizon further. */
   public ChangeId decidedAt(long nowMillis) {
     return new ChangeId(client, number, Math.max(stamp, nowMillis), finishedBelow, sender);

@@ -20,15 +20,16 @@ public final class Schema {
   private final FamilySet familySet;
   private final boolean limitsAge;
   private final boolean wholeMillis;
+  private final long tokenScope;
 
   /** Of a table whose newest family is among these. */
   public Schema(long table, List<FamilySpec> families) {
-    this(table, "", families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false);
+    this(table, "", families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false, 0);
   }
 
   /** {@code lastFamilyId} is the highest that the table has ever used. */
   public Schema(long table, int lastFamilyId, List<FamilySpec> families, boolean wholeMillis) {
-    this(table, "", lastFamilyId, families, wholeMillis);
+    this(table, "", lastFamilyId, families, wholeMillis, 0);
   }
 
   public Schema(
@@ -36,7 +37,9 @@ public final class Schema {
       String tableName,
       int lastFamilyId,
       List<FamilySpec> families,
-      boolean wholeMillis) {
+      boolean wholeMillis,
+      long tokenScope) {
+    this.tokenScope = tokenScope;
     this.tableName = tableName;
     this.wholeMillis = wholeMillis;
     this.table = table;
@@ -53,13 +56,18 @@ public final class Schema {
     List<FamilySpec> families = byId.values().stream().map(it -> it.withLags(lags)).toList();
     return families.equals(families())
         ? this
-        : new Schema(table, tableName, familySet.lastId(), families, wholeMillis);
+        : new Schema(table, tableName, familySet.lastId(), families, wholeMillis, tokenScope);
   }
 
   public Schema withOnly(Set<Integer> familyIds) {
     List<FamilySpec> families =
         byId.values().stream().filter(it -> familyIds.contains(it.id())).toList();
-    return new Schema(table, tableName, familySet.lastId(), families, wholeMillis);
+    return new Schema(table, tableName, familySet.lastId(), families, wholeMillis, tokenScope);
+  }
+
+  /** Tells its idempotency tokens from those of a table whose files it has. 0 if there is none. */
+  public long tokenScope() {
+    return tokenScope;
   }
 
   /** Only for logs. */
