@@ -20,6 +20,8 @@ Once a commit may have happened, a later one only sends the same request, and an
 
 Below version 6 the client refuses a drop that does not purge, and marks such an alteration as one that must keep its cells (`UndoCheck`). At first only the command line did so, and a program's drop stayed final (N12). The coordinator cannot refuse, since clients of that version have no way to ask for a purge. So an older client's drop is final there, as its manual says.
 
+The first `UndoCheck` took the purge off every request at version 5. That, and the mark, made a retry after `upgrade finalize` a different request, which was refused though it had happened. The purge now stays for every build that is known to understand it, and a coordinator also looks for the marked form of an alteration.
+
 ## Tests
 
 `LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsAnOlderCoordinatorsRefusalOfAField` were seen to fail without the fix. So was `UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5`. `StoredClusterTest` tries the drop, and was run only with it.
@@ -27,4 +29,4 @@ Below version 6 the client refuses a drop that does not purge, and marks such an
 ## Cost
 
 Some failures that said that nothing had happened now say that the effect is unknown.
-A client asks for the cluster's version before its first drop or alteration. If one is given at version 5, and again with its token after the upgrade is finalized, the second may be refused as a different request.
+A client asks for the cluster's version before its first drop or alteration. If a purge is given to a coordinator from before version 7, and again with its token after that is upgraded, the second is refused as a different request.

@@ -39,26 +39,31 @@ final class UndoCheck {
     return status
         .get()
         .thenCompose(
-            // Only the slower question is answered by every build.
             it ->
-                it.getClusterVersion() == 0
-                    ? upgrade.get().thenApply(UpgradeStatus::getActiveVersion)
-                    : CompletableFuture.completedFuture(it.getClusterVersion()))
-        .thenCompose(
-            version -> {
-              if (version < ClusterVersion.V6.number()) {
-                return submitWithoutUndo(request, send);
-              }
-              keepsUndo = true;
-              return send.apply(request);
-            });
+                it.getClusterVersion() != 0
+                    ? submitAt(it.getClusterVersion(), request, send)
+                    : upgrade.get().thenCompose(old -> submitToOldBuild(old, request, send)));
   }
 
-  private static CompletableFuture<SubmitReply> submitWithoutUndo(
-      SubmitRequest request, Function<SubmitRequest, CompletableFuture<SubmitReply>> send) {
-    if (request.getPurge()) {
-      // It is final as it is, and an older coordinator would not know the field.
-      return send.apply(request.toBuilder().clearPurge().build());
+  /** One from before version 7 answers only the slower question, and may know of no purges. */
+  private CompletableFuture<SubmitReply> submitToOldBuild(
+      UpgradeStatus cluster,
+      SubmitRequest request,
+      Function<SubmitRequest, CompletableFuture<SubmitReply>> send) {
+    return request.getPurge() && cluster.getActiveVersion() < ClusterVersion.V6.number()
+        ? send.apply(request.toBuilder().clearPurge().build())
+        : submitAt(cluster.getActiveVersion(), request, send);
+  }
+
+  private CompletableFuture<SubmitReply> submitAt(
+      int version,
+      SubmitRequest request,
+      Function<SubmitRequest, CompletableFuture<SubmitReply>> send) {
+    if (version >= ClusterVersion.V6.number()) {
+      keepsUndo = true;
+    }
+    if (keepsUndo || request.getPurge()) {
+      return send.apply(request);
     }
     if (request.hasDropTable()) {
       throw RefloatException.invalid(NO_UNDO);

@@ -148,7 +148,7 @@ public final class AdminService {
             operation ->
                 engine.transact(
                     transaction -> {
-                      Optional<ProcedureId> earlier = transaction.submitted(token);
+                      Optional<ProcedureId> earlier = earlierTry(request, token, transaction);
                       if (earlier.isPresent()) {
                         return Submission.repeated(transaction, earlier.get());
                       }
@@ -183,6 +183,21 @@ public final class AdminService {
                       return Submission.of(transaction, id, refusal);
                     }))
         .thenApply(Submission::reply);
+  }
+
+  /** Below version 6 a client has its alteration keep cells, and its retry may come later. */
+  private static Optional<ProcedureId> earlierTry(
+      SubmitRequest request, Token token, View<ClusterState> view) {
+    try {
+      return view.submitted(token);
+    } catch (IllegalArgumentException different) {
+      if (!request.hasAlterTable()) {
+        throw different;
+      }
+      SubmitRequest.Builder harmless = request.toBuilder();
+      harmless.getAlterTableBuilder().setKeepsCells(true);
+      return view.submitted(OperationParser.token(harmless.build()));
+    }
   }
 
   /** Half of the room for tokens is kept for requests that can be carried out. */

@@ -53,20 +53,25 @@ final class OperationStream {
           burst.size(),
           index -> {
             long invoked = ledger.now();
-            Ending ending = runOne(burst.get(index), randoms.get(index));
+            Ending ending = runOne(burst.get(index).request(), randoms.get(index));
             table.record(burst.get(index).action(), ending, invoked);
           });
       look = table.look();
     }
   }
 
-  private Ending runOne(Choice choice, RandomGenerator random) throws InterruptedException {
-    var request = choice.request().withToken("load-" + Long.toHexString(random.nextLong()));
+  private Ending runOne(OperationRequest chosen, RandomGenerator random)
+      throws InterruptedException {
+    var request = chosen.withToken("load-" + Long.toHexString(random.nextLong()));
     var inDoubt = new AtomicBoolean();
     Optional<Long> id = Optional.empty();
     try {
       id = crew.persist(() -> submit(request, inDoubt));
     } catch (RefloatException e) {
+      // Below version 6 the client asks for that, and the request has done nothing.
+      if (String.valueOf(e.getMessage()).contains("purging()")) {
+        return runOne(chosen.purging(), random);
+      }
       if (e.code() == RefloatException.Code.INTERNAL) {
         ledger.reportIfInexcusable(e);
       }

@@ -254,13 +254,22 @@ class UndoAndRoomTest extends SnapshotTestCase {
           assertThat(admin.tables().size() + admin.snapshots().size())
               .as("the table or its undo")
               .isOne();
-          admin.run(OperationRequest.alterTable("t", List.of(Family.named("g")), List.of()));
+          var addition =
+              OperationRequest.alterTable("t", List.of(Family.named("g")), List.of())
+                  .withToken("add");
+          long added = admin.run(addition).getId();
           var dropOfFamily = OperationRequest.alterTable("t", List.of(), List.of("f"));
           assertThatThrownBy(() -> admin.run(dropOfFamily)).hasMessageContaining("purging()");
           assertThat(admin.table("t").families()).hasSize(2);
           admin.run(dropOfFamily.purging());
-          admin.run(dropTable("t").purging());
+          var purge = dropTable("t").purging().withToken("purge");
+          long purged = admin.run(purge).getId();
           assertThat(admin.tables()).isEmpty();
+
+          admin.finalizeUpgrade();
+
+          assertThat(admin.submit(addition)).as("a retry").isEqualTo(added);
+          assertThat(admin.submit(purge)).as("a retry").isEqualTo(purged);
         });
   }
 
