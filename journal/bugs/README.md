@@ -18,7 +18,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | open |
-| CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | open |
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |
@@ -83,6 +82,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN20 | [An idle gateway missed an upgrade](idle-gateway-missed-an-upgrade.md) | fixed |
 | BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
+| CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
 | AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
 | N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |

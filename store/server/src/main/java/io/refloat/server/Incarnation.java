@@ -147,6 +147,7 @@ final class Incarnation {
             memory,
             heir,
             new CacheWarmer(shards, process.scheduler(), lifetime),
+            settings.rebuiltBytes(),
             settings.timeouts());
     commands = new CommandHandler(shards, host, opener, settings.mostShards());
 

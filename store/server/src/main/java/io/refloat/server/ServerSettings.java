@@ -150,6 +150,11 @@ public record ServerSettings(
     return Math.min(spareBytes() / 12 + unusedByTables, spareBytes() / 3);
   }
 
+  /** Of the files that are built from a dead log while storage is full. */
+  long rebuiltBytes() {
+    return spareBytes() / 24;
+  }
+
   ShardSettings shardSettings() {
     ShardSettings usual = ShardSettings.DEFAULT;
     long ofOneShard = Math.min(usual.retryMemoryBytes(), retryMemoryBytes() / 4);

@@ -3,12 +3,14 @@ package io.refloat.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.ClusterVersion;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.Stretch;
+import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.shard.file.LogEntryCodec;
@@ -16,6 +18,7 @@ import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -328,37 +331,65 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug(id = "CO5", failsWith = "the scan's first page")
   void alsoOnFullDisks() {
     assertScannedPromptly(0);
   }
 
-  /** The log has 7 MB, and every part of it has rows from all over the shard. */
+  @Test
+  void aScanOnFullDisksReadsTheDeadLogOnlyAFewTimes() {
+    Testbed.run(
+        1,
+        bed -> {
+          var little = Testbed.flushingAt(1 << 20, Testbed.PLENTY, Testbed.PLENTY, Testbed.NEVER);
+          TestServer heir = bed.server("heir", it -> little.apply(it.withHeap(64 << 20)));
+          ShardRecord shard = recoverScatteredRows(bed, heir, 0);
+          long before = heir.inspect().getLogBytesSplit();
+
+          var keys = new ArrayList<String>();
+          var request = ScanRequest.newBuilder().setShardId(shard.id).setRange(shard.range);
+          ScanReply page;
+          do {
+            page = heir.send(DataGrpc.getScanMethod(), request.setMaxRows(50).build()).join();
+            page.getRowsList().forEach(row -> keys.add(row.getKey().toStringUtf8()));
+            request.getRangeBuilder().setStart(page.getResumeAt());
+          } while (page.hasResumeAt());
+
+          assertThat(keys).isEqualTo(rows(900));
+          assertThat(heir.inspect().getLogBytesSplit() - before).isLessThan(5 * (7 << 20));
+        });
+  }
+
   private static void assertScannedPromptly(long freeBytes) {
     Testbed.run(
         1,
         bed -> {
-          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
           TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
-          ShardRecord shard = bed.newShardOn(server);
-          List<String> rows = rows(900);
-          var random = new Random(1);
-          var value = new byte[6_000];
-          for (int i = 0; i < rows.size(); i++) {
-            random.nextBytes(value);
-            server.put(
-                shard, rows.get(i * 131 % rows.size()), Base64.getEncoder().encodeToString(value));
-          }
-          server.node().kill();
-          bed.storage.setCapacity(1L << 31);
-          bed.storage.leaveFree(freeBytes);
-          bed.recover(server.incarnation(), heir);
+          ShardRecord shard = recoverScatteredRows(bed, heir, freeBytes);
 
           var page = heir.scanLater(shard);
 
           bed.simulation.await("the scan's first page comes", Duration.ofSeconds(30), page::isDone);
           assertThat(page.join().getRowsCount()).isGreaterThan(100);
         });
+  }
+
+  /** The log has 7 MB, and every part of it has rows from all over the shard. */
+  private static ShardRecord recoverScatteredRows(Testbed bed, TestServer heir, long freeBytes)
+      throws Exception {
+    TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+    ShardRecord shard = bed.newShardOn(server);
+    List<String> rows = rows(900);
+    var random = new Random(1);
+    var value = new byte[6_000];
+    for (int i = 0; i < rows.size(); i++) {
+      random.nextBytes(value);
+      server.put(shard, rows.get(i * 131 % rows.size()), Base64.getEncoder().encodeToString(value));
+    }
+    server.node().kill();
+    bed.storage.setCapacity(1L << 31);
+    bed.storage.leaveFree(freeBytes);
+    bed.recover(server.incarnation(), heir);
+    return shard;
   }
 
   /** The log has 6 MB, and memory tables get two fifths of a heap. */

@@ -48,6 +48,7 @@ final class WalBackedEdits {
     SortedFile file =
         rebuilt.make(
             new StoragePath("left/" + epoch.value() + "/" + files.size()),
+            files::size,
             range,
             Spills.NO_CHECKPOINT,
             writer -> write(table, writer),

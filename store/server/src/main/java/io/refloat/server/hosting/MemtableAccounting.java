@@ -138,11 +138,14 @@ public final class MemtableAccounting implements RecoveryContext.Memory {
 
   /**
    * For the edits that are left in dead logs. They may take a quarter more than the limit, which
-   * puts would need, since none are taken: a sixteenth for files, and the rest for indexes.
+   * puts would need, since none are taken. Indexes leave a sixteenth of the limit to the files.
    */
-  WalBackedFiles newRebuiltFiles(BlockCache cache, int blockBytes) {
+  WalBackedFiles newRebuiltFiles(BlockCache cache, int blockBytes, long keptBytes) {
     return new WalBackedFiles(
-        cache, blockBytes, limit / 16, () -> bytes() < limit + limit / 4 - limit / 16);
+        cache,
+        blockBytes,
+        Math.max(keptBytes, limit / 16),
+        () -> bytes() < limit + limit / 4 - limit / 16);
   }
 
   /** Half of what is free; but with next to nothing, the log would be read too often. */

@@ -61,6 +61,7 @@ public final class ShardOpener {
       MemtableAccounting memory,
       RecoveryContext heir,
       CacheWarmer warmer,
+      long rebuiltBytes,
       Timeouts timeouts) {
     preparer = new ShardPreparer(context, heir);
     // Held requests use up their clients' credit, which those to other shards need too.
@@ -72,7 +73,8 @@ public final class ShardOpener {
     this.context = context;
     this.memory = memory;
     this.heir = heir;
-    this.rebuilt = memory.newRebuiltFiles(context.cache(), context.settings().blockBytes());
+    this.rebuilt =
+        memory.newRebuiltFiles(context.cache(), context.settings().blockBytes(), rebuiltBytes);
     this.lifetime = heir.lifetime();
     this.environment = lifetime.environment();
     this.counters = heir.counters();

@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Work may wait for more while it holds some. That cannot deadlock, because the oldest
  * reservation of each use may overdraw. It ends, and then another is the oldest. A small overdraft
- * is granted at once, and so is a recovery's. Of the others only one at a time may be large, so the
- * heap needs slack for one, and not for one of each use. Work must keep its reservation within
- * {@link #mostForOne}, and must never wait for other work of the same use while it holds one.
+ * is granted at once, and so are a recovery's and that of a read's first part, which the rest of
+ * that read would wait for. Of the others only one at a time may be large, so the heap needs slack
+ * for one, and not for one of each use. Work must keep its reservation within {@link #mostForOne},
+ * and must never wait for other work of the same use while it holds one.
  *
  * <p>A large reply may take long to leave. So one read at a time, if it is far smaller and has only
  * a few megabytes, may pass the queue of large reads and overdraw too.
@@ -339,7 +340,9 @@ public final class MemoryBudget {
       if (!account.holders.isEmpty() && !equals(account.holders.getFirst())) {
         return false;
       }
-      if (isSmall(bytes + more) || account.equals(accountOf(Use.RECOVERY))) {
+      if (isSmall(bytes + more)
+          || account.equals(accountOf(Use.RECOVERY))
+          || account.equals(accountOf(Use.READ))) {
         return true;
       }
       largeOverdraft = largeOverdraft == null ? this : largeOverdraft;

@@ -17,12 +17,16 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sorted files that are stored nowhere, for edits that fit neither in memory nor on full disks.
  * Only the index of such a file is kept. A read of its cells builds it again from the dead log,
- * which is slow. One server builds one at a time, and keeps the last few. Thread-safe.
+ * which is slow. One server builds one at a time, and keeps the last.
+ *
+ * <p>A scan reads all of a shard's files by turns, so each that was kept whole would be pushed out
+ * before its next read. Each keeps an equal window instead, from where it was read. Thread-safe.
  */
 public final class WalBackedFiles {
   private final BlockCache cache;
@@ -31,9 +35,20 @@ public final class WalBackedFiles {
   private final BooleanSupplier hasRoomForIndex;
   private final Lock building = new ReentrantLock(true);
 
+  // Guarded by building.
+  private @Nullable Whole latest;
+
   // Guarded by this. The one read longest ago comes first.
-  private final LinkedHashMap<StoragePath, MemoryFile> kept = new LinkedHashMap<>();
+  private final LinkedHashMap<StoragePath, Window> kept = new LinkedHashMap<>();
   private long keptBytes;
+
+  private record Whole(StoragePath name, MemoryFile bytes) {}
+
+  private record Window(long start, ByteBuffer bytes) {
+    int size() {
+      return bytes.remaining();
+    }
+  }
 
   /** An index for which there is no room is left to the cache. */
   public WalBackedFiles(
@@ -48,11 +63,13 @@ public final class WalBackedFiles {
    * Builds a file for the first time, and keeps its index.
    *
    * @param name by which the cache knows it, and no other file
+   * @param filesOfShard how many such files its shard has, once it is open
    * @param cells writes them now
    * @param cellsAgain writes the very same later, and may block or throw a {@link StorageException}
    */
   public SortedFile make(
       StoragePath name,
+      IntSupplier filesOfShard,
       KeyRange range,
       WriteHistorySnapshot checkpoint,
       Consumer<SortedFileWriter> cells,
@@ -61,7 +78,7 @@ public final class WalBackedFiles {
     long length = first.bytes.length();
     SortedFile file =
         SortedFile.openHoldingTail(
-                new Recipe(name, length, checkpoint, cellsAgain),
+                new Recipe(name, filesOfShard, length, checkpoint, cellsAgain),
                 cache,
                 new FileRef(name, length, range),
                 first.bytes.read(length - first.tailBytes, first.tailBytes))
@@ -90,48 +107,52 @@ public final class WalBackedFiles {
       throw new StorageException(StorageException.Reason.UNAVAILABLE, "interrupted", e);
     }
     try {
-      MemoryFile bytes = ifKept(recipe.name);
-      if (bytes == null) {
-        bytes = build(recipe.cells, recipe.checkpoint).bytes;
+      if (latest == null || !latest.name.equals(recipe.name)) {
+        latest = null;
+        MemoryFile bytes = build(recipe.cells, recipe.checkpoint).bytes;
         if (bytes.length() != recipe.length) {
           throw new CorruptDataException(recipe.name + " is not as it was when it was first built");
         }
-        keep(recipe.name, bytes);
+        latest = new Whole(recipe.name, bytes);
       }
-      return bytes;
+      return latest.bytes;
     } finally {
       building.unlock();
     }
   }
 
-  private synchronized @Nullable MemoryFile ifKept(StoragePath name) {
-    MemoryFile bytes = kept.get(name);
-    if (bytes != null) {
-      kept.putLast(name, bytes);
+  private synchronized @Nullable ByteBuffer readIfKept(StoragePath name, long offset, int count) {
+    Window window = kept.get(name);
+    if (window == null || offset < window.start || offset + count > window.start + window.size()) {
+      return null;
     }
-    return bytes;
+    kept.putLast(name, window);
+    return window.bytes.slice((int) (offset - window.start), count);
   }
 
-  private synchronized void keep(StoragePath name, MemoryFile bytes) {
-    while (!kept.isEmpty() && keptBytes + bytes.heapBytes() > keptLimit) {
-      keptBytes -= kept.pollFirstEntry().getValue().heapBytes();
+  private synchronized void keep(StoragePath name, Window window) {
+    Window earlier = kept.putLast(name, window);
+    keptBytes += window.size() - (earlier == null ? 0 : earlier.size());
+    while (keptBytes > keptLimit) {
+      keptBytes -= kept.pollFirstEntry().getValue().size();
     }
-    kept.put(name, bytes);
-    keptBytes += bytes.heapBytes();
   }
 
   private final class Recipe implements FileBytes {
     final StoragePath name;
+    final IntSupplier filesOfShard;
     final long length;
     final WriteHistorySnapshot checkpoint;
     final Consumer<SortedFileWriter> cells;
 
     Recipe(
         StoragePath name,
+        IntSupplier filesOfShard,
         long length,
         WriteHistorySnapshot checkpoint,
         Consumer<SortedFileWriter> cells) {
       this.name = name;
+      this.filesOfShard = filesOfShard;
       this.length = length;
       this.checkpoint = checkpoint;
       this.cells = cells;
@@ -149,8 +170,16 @@ public final class WalBackedFiles {
 
     @Override
     public ByteBuffer read(long offset, int count) {
-      MemoryFile bytes = ifKept(name);
-      return (bytes != null ? bytes : rebuild(this)).read(offset, count);
+      ByteBuffer part = readIfKept(name, offset, count);
+      if (part != null) {
+        return part;
+      }
+      MemoryFile bytes = rebuild(this);
+      int share =
+          Math.toIntExact(Math.min(keptLimit / Math.max(filesOfShard.getAsInt(), 1), length));
+      long start = Math.min(offset, length - share);
+      keep(name, new Window(start, bytes.read(start, share)));
+      return bytes.read(offset, count);
     }
   }
 }
