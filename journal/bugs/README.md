@@ -17,7 +17,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | open |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
-| N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | open |
+| N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.CopyMaker.Purpose;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,13 +76,15 @@ final class SegmentAllocator {
   /**
    * Makes the first spares on the calling thread, if it can, and goes on in the background. A log
    * that a recovery may be waiting for gets none, since its maker has fences to make meanwhile. Any
-   * other gets all, so that it can leave a rack without the catalog from its first append on.
+   * other gets all, so that it can leave a rack without the catalog from its first append on. But
+   * they take ten calls in a row, so on slow storage its maker waits for only some.
    */
   void start() {
     if (nodes.hasHint()) {
       environment.start("allocator of " + owner, this::runFromFirstSegment);
     } else {
-      attempt(this::runRound);
+      Deadline late = Deadline.after(environment, nodes.timeouts().late());
+      attempt(() -> replenish(late::hasPassed));
       environment.start("allocator of " + owner, this::run);
     }
   }
@@ -168,7 +172,7 @@ final class SegmentAllocator {
   private void runRound() {
     spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
     try {
-      replenish();
+      replenish(() -> stopping);
     } finally {
       recordSeals();
     }
@@ -187,8 +191,8 @@ final class SegmentAllocator {
     }
   }
 
-  private void replenish() {
-    for (int made = 0; made < MAX_SPARES_A_ROUND && !stopping; made++) {
+  private void replenish(BooleanSupplier isOver) {
+    for (int made = 0; made < MAX_SPARES_A_ROUND && !isOver.getAsBoolean(); made++) {
       Optional<SpareSegments.Need> need = spares.need();
       if (need.isEmpty()) {
         return;

@@ -110,7 +110,9 @@ public final class FailureDetector {
 
   /** Expects a first heartbeat from a server that has just joined. */
   void expect(IncarnationId server, String rack) {
-    servers.putIfAbsent(server, new ServerHealth(rack, true, timeouts, clock));
+    if (servers.putIfAbsent(server, new ServerHealth(rack, true, timeouts, clock)) == null) {
+      isolation.heardJoiningServer(clock);
+    }
   }
 
   /** Begins to watch a live server, and says whether it is new here. */

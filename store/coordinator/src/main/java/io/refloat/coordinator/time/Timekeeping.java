@@ -27,6 +27,7 @@ import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ClientClockService;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.clock.CompareRequest;
@@ -211,11 +212,20 @@ public final class Timekeeping {
                         transaction -> {
                           if (result.isDecided()) {
                             decided(transaction, round, answered(asked, result), isForNewcomers);
-                          } else if (!clock()
-                              .isTooSlowToHear(round, result.readings(), ofStorage)) {
+                          } else if (calls.stream().allMatch(Timekeeping::isAnsweredOrRefused)
+                              || !clock().isTooSlowToHear(round, result.readings(), ofStorage)) {
                             failed(transaction, round, result, answered(asked, result).keySet());
                           }
                         }));
+  }
+
+  /** However long a refusal took, no longer wait would have brought that clock. */
+  private static boolean isAnsweredOrRefused(CompletableFuture<ClockReading> call) {
+    return switch (call.state()) {
+      case SUCCESS -> true;
+      case FAILED -> Network.refused(call.exceptionNow());
+      case RUNNING, CANCELLED -> false;
+    };
   }
 
   private void decided(

@@ -10,7 +10,6 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +63,6 @@ class SlowLinkTest {
   }
 
   @Test
-  @KnownBug(id = "N26", failsWith = "needs the cluster's time")
   void alsoATableWithALimitOnAge() {
     servesOnceTheOtherHasDied(ofDays(1));
   }
