@@ -62,6 +62,23 @@ Both runs had seed 1725383136 and the optimising compiler, which we got by `REFL
 The applying thread took twice what it did in the bare JVM, so more cores cannot help much. A third run, at `7d7a4d2d` with seed 985347240 on 24 cores of a nearly idle machine, took **22.9 s**, and 3.0 s from a snapshot. So much of the excess was the busy machine. The target of 15 s is missed, and an older build took 16.2 s on 32 cores.
 The collector had eight threads on fewer cores, and a heap that began at 256 MB. We meant to time other settings on a copy of the cluster, but took that copy after the drill had trimmed the log.
 
+## At version 10
+
+We kept the drill's log again (seed 1725383136: 10,076,352 entries in 1.04 GB), and replayed it in a bare JVM on four cores, while the machine's load was near 200. Each row is one run.
+
+| options | wall | the applying thread | pauses |
+|---|---|---|---|
+| a local coordinator's on under eight cores | 71 s | 44 s | 21 s |
+| with the optimising compiler | 50 s | 23 s | 21 s |
+| and objects promoted at their first collection | 48 s | 25 s | 17 s |
+| or a young generation of 1 GB, under a profiler | 37 s | 26 s | 7 s |
+
+The drill has eight nodes, so on seven cores its coordinator had only the quick compiler, and two threads for collecting. Coordinators now count as crowded only from two nodes for each core on. The cost is their compiler's work in such a cluster.
+The large young generation was dropped again, since its pauses took 0.6 s each.
+
+The applying thread spends 24% on fetching shards, 30% on replacing them and their indexes, and 18% on the list of garbage. Nothing small is left. What has not been tried is to leave the indexes out of a long replay and build them once at its end, or flat arrays.
+
 ## Test
 
-`SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged. Only the drill tests the time, and it is too long for CI.
+`SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` was this bug's expected failure, and passes unchanged.
+Only the drill tests the time, and it is too long for CI. `ReplayWorkTest` is the expected failure, and counts the bytes that a replay allocates in place of its time. The run of 50 s allocated about 1,000 for each entry, so it allows 600. A report of a file takes about 1,300. That is only a proxy, so a pass would still need the drill.

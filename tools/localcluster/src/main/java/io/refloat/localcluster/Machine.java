@@ -48,7 +48,8 @@ public record Machine(int cores, long memoryMib) {
     int alike = shape.count(role);
     int nodes = nodesOf(shape);
     // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
-    boolean crowded = nodes > cores;
+    // Coordinators are few, and without it one replays a long log half as fast.
+    boolean crowded = nodes > (role == Role.COORDINATOR ? 2 * cores : cores);
     // In a large crowd some nodes are always busier than the rest, and can use what those leave.
     int leastLoops = crowded && nodes >= MANY_NODES ? 2 : 1;
     int processors =

@@ -89,6 +89,18 @@ class LayoutTest {
   }
 
   @Test
+  void coordinatorsKeepTheOptimisingCompilerInASmallCrowd() {
+    var shape = new ClusterShape(3, 0, 3, 2);
+    var sevenCores = new Machine(7, 64 << 10);
+    String optimising = "-XX:TieredStopAtLevel=4";
+
+    assertThat(sevenCores.jvmOptions(Role.COORDINATOR, shape, List.of())).contains(optimising);
+    assertThat(sevenCores.jvmOptions(Role.FILE_NODE, shape, List.of())).doesNotContain(optimising);
+    assertThat(new Machine(3, 64 << 10).jvmOptions(Role.COORDINATOR, shape, List.of()))
+        .doesNotContain(optimising);
+  }
+
+  @Test
   void onlySmallHeapsOnAStarvedMachineGetTheSerialCollector() {
     var shape = new ClusterShape(4, 4, 4, 2);
     var starved = new Machine(2, 64 << 10);
