@@ -96,6 +96,32 @@ class UpkeepTest {
         });
   }
 
+  /** About 1,200 of them must be flushed before the last has memory. */
+  @Test
+  void smallOrphansThatDoNotFitInMemoryAreOpenWithinAMinute() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(CheckpointPolicy.OFF));
+          TestServer heir = bed.server("heir", flushingAt(2 << 20, PLENTY, PLENTY, NEVER));
+          for (int i = 0; i < 1_500; i++) {
+            server.put(bed.newShardOn(server), "r", KILOBYTE.repeat(8));
+          }
+          server.node().kill();
+          var slowly = new Fate.Succeed(ofMillis(400), Duration.ZERO);
+          heir.storage().inject(Faults.on(Call.COMMIT_FILE, "", slowly));
+          List<ShardRecord> orphans = bed.orphan(server.incarnation());
+          var opens = heir.request();
+          orphans.forEach(shard -> opens.addCommands(bed.assign(shard, heir).open()));
+
+          Duration end = bed.simulation.elapsed().plusMinutes(1);
+          while (heir.command(opens).contains(WORKING)) {
+            assertThat(bed.simulation.elapsed()).isLessThan(end);
+          }
+          orphans.forEach(it -> assertThat(heir.valueOf(it, "r")).isEqualTo(KILOBYTE.repeat(8)));
+        });
+  }
+
   @Test
   void aFlushEndsThoughEveryAnswerToItsReportIsLate() {
     Testbed.runWithShard(

@@ -109,6 +109,10 @@ final class PendingCommand {
     return need.kind() == Kind.OPEN && !begun;
   }
 
+  boolean beginsReplay() {
+    return isNewOpen() && bytesToReplay > 0;
+  }
+
   /** An older server refuses to ask for the files, so then every other call brings them. */
   boolean leavesFilesOut(boolean serverMayBeOlder) {
     boolean triesWhole =

@@ -125,7 +125,8 @@ final class PendingCommands {
 
   /**
    * What is due, in batches of one server and one kind. A reply waits for all of its batch, and a
-   * close, during which keys are offline, should not wait for a flush.
+   * close, during which keys are offline, should not wait for a flush. An heir reads a dead log
+   * anew for each batch of opens, so only their size divides those.
    */
   List<List<PendingCommand>> takeDue() {
     record Lane(IncarnationId server, Kind kind) {}
@@ -139,7 +140,9 @@ final class PendingCommands {
       var lane = new Lane(order.need.server(), order.need.kind());
       List<PendingCommand> batch = filling.get(lane);
       long bytes = filledBytes.merge(lane, order.bytes, Long::sum);
-      if (batch == null || batch.size() == MAX_BATCH || bytes > FULL_BATCH_BYTES) {
+      if (batch == null
+          || (batch.size() >= MAX_BATCH && !order.beginsReplay())
+          || bytes > FULL_BATCH_BYTES) {
         filledBytes.put(lane, order.bytes);
         batch = new ArrayList<>();
         filling.put(lane, batch);

@@ -34,25 +34,7 @@ class PendingCommandsTest {
     var range = new RowKeyRange(key, RowKey.UNBOUNDED);
     var contents =
         new ShardContents(Collections.nCopies(60, new SortedFileRef("f", 1, range)), List.of());
-    var opening =
-        new Assignment(
-            Assignment.Phase.OPENING,
-            new IncarnationId(1),
-            new AssignmentEpoch(1),
-            0,
-            0,
-            Duration.ZERO,
-            CrashCount.NONE);
-    LongFunction<ShardState> shard =
-        id ->
-            new ShardState(
-                new ShardId(id),
-                new TableId(1),
-                range,
-                contents,
-                opening,
-                new TargetState.Open(),
-                1);
+    LongFunction<ShardState> shard = id -> opening(id, range, contents);
     var book = new PendingCommands(new ReportedLoads());
     LongStream.rangeClosed(1, SHARDS).forEach(id -> book.follow(shard.apply(id), 0, 0));
 
@@ -62,5 +44,36 @@ class PendingCommandsTest {
     assertThat(batches.stream().mapToInt(List::size).sum()).isEqualTo(SHARDS);
     assertThat(batches.stream().map(batch -> batch.size() * each))
         .allMatch(bytes -> bytes < GrpcNetwork.MAX_MESSAGE_BYTES);
+  }
+
+  /** An heir reads a dead log at least once for each call. */
+  @Test
+  void thousandsOfOrphansReachTheirHeirInOneCallAndAreThenAskedAboutInSeveral() {
+    var book = new PendingCommands(new ReportedLoads());
+    for (long id = 1; id <= 5_000; id++) {
+      ShardState shard = opening(id, RowKeyRange.ALL, ShardContents.EMPTY);
+      book.follow(shard.withEditsIn(new IncarnationId(2), 8_000), 0, 0);
+    }
+
+    List<List<PendingCommand>> opens = book.takeDue();
+    assertThat(opens.size()).isOne();
+
+    opens.getFirst().forEach(it -> it.begun = true);
+    book.sendAgain(opens.getFirst());
+    assertThat(book.takeDue().size()).isEqualTo(10);
+  }
+
+  private static ShardState opening(long id, RowKeyRange range, ShardContents contents) {
+    var opening =
+        new Assignment(
+            Assignment.Phase.OPENING,
+            new IncarnationId(1),
+            new AssignmentEpoch(id),
+            0,
+            0,
+            Duration.ZERO,
+            CrashCount.NONE);
+    return new ShardState(
+        new ShardId(id), new TableId(1), range, contents, opening, new TargetState.Open(), 1);
   }
 }

@@ -54,6 +54,11 @@ public final class MaintenanceScheduler {
 
   private static final int FLUSHES_WITH_CLOSING = 16;
 
+  /** A small flush is mostly waiting for storage, and replays may need the memory of thousands. */
+  private static final int SMALL_FLUSHES_FOR_REPLAYS = 32;
+
+  private static final long SMALL_FLUSH_BYTES = 128 << 10;
+
   private static final int MAX_FILES_PER_SHARD = 64;
 
   /** A shard that was opened with too many, as after a load, takes writes until it gains these. */
@@ -300,9 +305,13 @@ public final class MaintenanceScheduler {
     }
     sights.sort(comparingLong(ShardSample::memoryBytes).reversed());
     for (ShardSample sight : sights) {
+      boolean isSmall =
+          sight.memoryBytes() <= SMALL_FLUSH_BYTES
+              && sight.hosted().ledger().unwrittenBytes() <= SMALL_FLUSH_BYTES;
+      int most = recovering && isSmall ? SMALL_FLUSHES_FOR_REPLAYS : FLUSHES;
       if (excess > 0
           && sight.hosted().ledger().unwrittenBytes() > 0
-          && (flushes.isRunning(sight.hosted()) || add(sight, FLUSHES, due))) {
+          && (flushes.isRunning(sight.hosted()) || add(sight, most, due))) {
         excess -= sight.memoryBytes();
       }
     }
