@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * sent, so no caller may be given them.
  */
 final class WriteBatch {
-  private static final RefloatException ABORTED =
-      new RefloatException(Code.ABORTED, Effect.NONE, "aborted");
-
   private final Function<List<Change>, List<CompletableFuture<Outcome>>> send;
   private final List<CompletableFuture<Outcome>> outcomes;
 
@@ -65,7 +62,8 @@ final class WriteBatch {
 
   /** Fails the changes that still wait for an earlier one. */
   void sendNoMore() {
-    turns.forEach(turn -> turn.complete(Optional.of(ABORTED)));
+    Optional<RefloatException> stop = Optional.of(aborted());
+    turns.forEach(turn -> turn.complete(stop));
     turns.clear();
   }
 
@@ -83,6 +81,10 @@ final class WriteBatch {
         });
   }
 
+  private static RefloatException aborted() {
+    return new RefloatException(Code.ABORTED, Effect.NONE, "aborted");
+  }
+
   private static Optional<RefloatException> obstacle(@Nullable Throwable failure) {
     if (failure == null) {
       return Optional.empty();
@@ -92,6 +94,6 @@ final class WriteBatch {
       return Optional.of(earlier);
     }
     // The next change is not at fault, and the one after it must not take it to be.
-    return earlier.effect() == Effect.NONE ? Optional.empty() : Optional.of(ABORTED);
+    return earlier.effect() == Effect.NONE ? Optional.empty() : Optional.of(aborted());
   }
 }
