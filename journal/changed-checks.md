@@ -445,3 +445,10 @@ The refusal is now allowed from the moment when a storm has filled a file node's
 ## The time of an upload (CN8)
 
 The link in `SlowStampedPutTest` now tells the server how long the upload took, as the real transport does. The route in `SlowTransferTest` has a limit on arriving bytes, as a server's has, since only such routes are timed. No assertion was eased. Nobody else has checked this change.
+
+## No read is answered on a lease (N21)
+
+`ReadLeaseTest.steadyReadsRenewTheLeaseAheadAndNeverWaitForTheLog` demanded the very answers that were the bug, and is deleted. So are the planted bugs `lease-from-the-answer`, `heir-does-not-wait` and `split-does-not-wait`, which can no longer make a simulated read stale.
+The waits matter beside older servers, and `ReadLeaseTest` and the coordinator's stand-in servers still check them.
+Three more tests ran with a lease and assumed it. `aReadThatOutlastsTheLeaseIsNotAnswered` is deleted, since such a read is confirmed as it arrives, which `aColdReadIsConfirmedWhileItWaitsForItsBlockButNotAfterAFence` checks on both sides of the fence.
+`repliesAreBounded` demands exactly three rows of ten, and no longer the first three, since those that are confirmed together finish in any order. `WriteTest.aWriteIsNeitherAcknowledgedNorSeenBeforeItIsDurable` holds the append back, but lets the read's confirmation pass. Nobody else has checked this change.

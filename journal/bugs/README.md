@@ -21,7 +21,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |
-| N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open, and in the fault model |
 | C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open, and in the fault model |
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
@@ -75,6 +74,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 
 | id | what happened | status |
 |---|---|---|
+| N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | fixed |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed |
 | SD2, SD3 | [One machine's leap of both clocks was believed](one-leap-was-believed.md) | fixed |

@@ -14,7 +14,6 @@ import java.time.Duration;
  * @param outstanding unanswered requests, to all servers
  */
 public record LingerPolicy(long outstanding) {
-  /** Well under the usual read lease, which each append renews. */
   public static final Duration LONGEST_GAP = Duration.ofMillis(30);
 
   /** A server may be set to gather for up to this, and its clients then make fewer calls. */

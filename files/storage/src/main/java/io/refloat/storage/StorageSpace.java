@@ -24,7 +24,10 @@ public record StorageSpace(
     AVAILABLE,
     /** Only the reserve is left. It takes logs and files, but no new data should be accepted. */
     FULL,
-    /** What remains is for leases and procedures, and for a small file that lets a log go. */
+    /**
+     * What remains is for confirming reads and for procedures, and for a small file that lets a log
+     * go.
+     */
     EXHAUSTED
   }
 

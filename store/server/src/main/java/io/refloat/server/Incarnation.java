@@ -27,8 +27,8 @@ import io.refloat.server.recovery.WalSplitter;
 import io.refloat.server.rpc.DataService;
 import io.refloat.server.rpc.ReadHandler;
 import io.refloat.server.rpc.WriteHandler;
+import io.refloat.server.wal.FenceCheck;
 import io.refloat.server.wal.GroupCommitTimer;
-import io.refloat.server.wal.ReadLease;
 import io.refloat.server.wal.StorageClockCheck;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.PinnedMemtables;
@@ -154,13 +154,12 @@ final class Incarnation {
     TimeMarks.start(
         shards, host, process.storage(), settings.timeouts(), process.network().version());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
-    var lease =
-        new ReadLease(
+    var fenceCheck =
+        new FenceCheck(
             log,
             upkeep::space,
             process.witnesses()::heardStorage,
-            settings.lease(),
-            settings.timeouts(),
+            settings.timeouts().lag(),
             afterTurn,
             lifetime);
     desk =
@@ -168,8 +167,8 @@ final class Incarnation {
             number,
             host.log(),
             shards,
-            new WriteHandler(shards, host, upkeep, lease, number, process.network().version()),
-            new ReadHandler(shards, lease, process.network().version(), process.environment()),
+            new WriteHandler(shards, host, upkeep, fenceCheck, number, process.network().version()),
+            new ReadHandler(shards, fenceCheck, process.network().version(), process.environment()),
             new StorageClockCheck(
                 log,
                 settings.identity().rack(),

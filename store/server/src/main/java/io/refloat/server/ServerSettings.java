@@ -12,8 +12,8 @@ import java.util.List;
 /**
  * How a storage server is set up.
  *
- * @param lease how long reads are answered after an append that succeeded, which is also how long
- *     the next owner of a shard must wait; zero confirms every batch of reads with storage
+ * @param lease how long the next owner of a shard waits after a fence. Earlier releases answered
+ *     reads for so long after an append, but this one has storage confirm them all
  * @param gather the longest that small writes from many clients wait to share an append
  * @param heapBytes the memory that the server may plan with; what is not for memory tables is
  *     shared out by the methods below, with room left for the garbage collector
@@ -27,7 +27,6 @@ public record ServerSettings(
     FlushThresholds flush,
     CheckpointPolicy ahead,
     Timeouts timeouts) {
-  /** No lease is safe on a machine whose clocks can stand still, and a virtual one's can. */
   public static final Duration DEFAULT_LEASE = Duration.ZERO;
 
   private static final Duration MAX_LEASE = Duration.ofSeconds(10);

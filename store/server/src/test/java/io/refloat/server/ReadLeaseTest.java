@@ -11,7 +11,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Timeouts;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.data.DataGrpc;
@@ -111,45 +110,6 @@ class ReadLeaseTest {
   }
 
   @Test
-  void aReadThatOutlastsTheLeaseIsNotAnswered() {
-    Testbed.runWithShard(
-        (bed, server, shard) -> {
-          server.put(shard, "r", "old");
-          server.obey(shard.flush(1));
-          bed.move(shard, server, server);
-          var files = new Gate(Call.READ_FILE, StorageLayout.SORTED_FILES);
-          server.put(shard, "other", "v");
-          server.storage().inject(files);
-          CompletableFuture<Got> read = server.readLater(shard, "r");
-          bed.await("the read waits for storage", files::isHolding);
-
-          bed.fence(server.incarnation());
-          bed.sleep(Testbed.LEASE);
-          files.open();
-
-          assertThat(read.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
-        });
-  }
-
-  @Test
-  void steadyReadsRenewTheLeaseAheadAndNeverWaitForTheLog() {
-    Testbed.runWithShard(
-        (bed, server, shard) -> {
-          server
-              .storage()
-              .inject(Faults.on(Call.APPEND, "", new Fate.Succeed(ofMillis(20), ofMillis(20))));
-          server.put(shard, "r", "v");
-          for (int i = 0; i < 100; i++) {
-            Duration start = bed.simulation.elapsed();
-            assertThat(server.valueOf(shard, "r")).isEqualTo("v");
-            assertThat(bed.simulation.elapsed().minus(start)).isLessThan(ofMillis(20));
-            bed.sleep(ofMillis(20));
-          }
-          assertThat(bed.fence(server.incarnation()).end()).isLessThan(40);
-        });
-  }
-
-  @Test
   void aLeaseOfZeroConfirmsEveryRead() {
     Testbed.run(
         bed -> {
@@ -188,7 +148,6 @@ class ReadLeaseTest {
   }
 
   @Test
-  @KnownBug(id = "N21", failsWith = "the woken server's answer")
   void norDoesOneThatHasALease() {
     Testbed.run(
         bed -> {
@@ -358,8 +317,10 @@ class ReadLeaseTest {
           ReadReply reply = server.send(DataGrpc.getReadMethod(), request.build()).join();
           ScanReply page = server.scanLater(shard).join();
 
-          assertThat(reply.getResultsList().subList(0, 3)).allMatch(Got::hasRow);
-          assertThat(reply.getResultsList().subList(3, 10))
+          assertThat(reply.getResultsList()).filteredOn(Got::hasRow).hasSize(3);
+          assertThat(reply.getResultsList())
+              .filteredOn(Got::hasRefusal)
+              .hasSize(7)
               .extracting(Got::getRefusal)
               .allMatch(
                   refusal ->

@@ -33,7 +33,13 @@ class WriteTest {
         (bed, server, shard) -> {
           server.put(shard, "r", "old");
           var log = new Gate(Call.APPEND, "");
-          server.storage().inject(log);
+          server
+              .storage()
+              .inject(
+                  (call, name) ->
+                      Thread.currentThread().getName().contains("confirm")
+                          ? Fate.PROMPT
+                          : log.fateOf(call, name));
 
           CompletableFuture<Outcome> write = server.writeLater(bed.changes.put(shard, "r", "new"));
           bed.await("the append is under way", log::isHolding);

@@ -15,8 +15,8 @@ import org.slf4j.event.Level;
 
 /**
  * Shares out the end of a node's disk. Large files stop first, then all but a log's small appends,
- * which carry the read leases and the coordinator's records. Those may go on into the ballast.
- * Thread-safe.
+ * which carry the confirmations of reads and the coordinator's records. Those may go on into the
+ * ballast. Thread-safe.
  */
 final class DiskReserve implements Disk, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);

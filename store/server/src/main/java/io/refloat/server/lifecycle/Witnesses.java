@@ -163,7 +163,7 @@ public final class Witnesses implements AutoCloseable {
     return clock.isFreshlyConfirmed(now) && !hasHeardALaterClock() && !isInDoubt();
   }
 
-  /** False for HDFS, which shows no clocks, and with a read lease. */
+  /** False for HDFS, which shows no clocks. */
   boolean hearsStorage(LocalClock.State now) {
     return storageAgreedAt.get() >= now.monotonic() - limits.settling();
   }

@@ -16,7 +16,7 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.server.hosting.HostedShards;
-import io.refloat.server.wal.ReadLease;
+import io.refloat.server.wal.FenceCheck;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ScanSpec;
@@ -47,16 +47,16 @@ public final class ReadHandler {
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
 
   private final HostedShards shards;
-  private final ReadLease lease;
+  private final FenceCheck fenceCheck;
   private final VersionGate version;
   private final PositionSeal positions;
 
   public ReadHandler(
-      HostedShards shards, ReadLease lease, VersionGate version, Environment environment) {
+      HostedShards shards, FenceCheck fenceCheck, VersionGate version, Environment environment) {
     positions = new PositionSeal(environment);
     this.version = version;
     this.shards = shards;
-    this.lease = lease;
+    this.fenceCheck = fenceCheck;
   }
 
   RowOperations<Got, ReadReply> of(ReadRequest request) {
@@ -219,18 +219,18 @@ public final class ReadHandler {
     /** One round then serves the whole call, and overlaps its waits for storage. */
     @Override
     public void expectWaits() {
-      confirmedAhead = lease.confirmAhead();
+      confirmedAhead = fenceCheck.fresh();
     }
 
     /** The answers, which have been read already, once they are confirmed. */
     CompletableFuture<List<A>> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf) {
       List<A> answers = new ArrayList<>(read.size());
-      boolean needsLease = false;
+      boolean needsConfirming = false;
       for (Supplier<A> answer : read) {
         answers.add(answer.get());
-        needsLease |= isFinal(refusalOf.apply(answers.getLast()));
+        needsConfirming |= isFinal(refusalOf.apply(answers.getLast()));
       }
-      if (!needsLease) {
+      if (!needsConfirming) {
         return completedFuture(answers);
       }
       return mayAnswer(read)
@@ -249,7 +249,7 @@ public final class ReadHandler {
         }
       }
       CompletableFuture<Boolean> all =
-          awaited.isEmpty() ? confirmation() : lease.confirmByAppend(confirmedAhead == null);
+          awaited.isEmpty() ? confirmation() : fenceCheck.freshByAppend(confirmedAhead == null);
       for (CompletableFuture<Boolean> horizon : awaited) {
         all = all.thenCompose(yes -> yes ? horizon : completedFuture(false));
       }
@@ -258,7 +258,7 @@ public final class ReadHandler {
 
     private CompletableFuture<Boolean> confirmation() {
       CompletableFuture<Boolean> ahead = confirmedAhead;
-      return ahead == null ? lease.confirm() : ahead;
+      return ahead == null ? fenceCheck.fresh() : ahead;
     }
   }
 

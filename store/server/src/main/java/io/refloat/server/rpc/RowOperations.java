@@ -56,8 +56,8 @@ interface RowOperations<A, R> {
   default void expectWaits() {}
 
   /**
-   * Gives the answers of items that have begun, once the log or the lease allows it. Never blocks,
-   * and completes on a thread that must not be blocked.
+   * Gives the answers of items that have begun, once the log has taken or confirmed them. Never
+   * blocks, and completes on a thread that must not be blocked.
    */
   CompletableFuture<List<A>> finish(List<Supplier<A>> begun);
 

@@ -17,8 +17,8 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.maintenance.MaintenanceScheduler;
+import io.refloat.server.wal.FenceCheck;
 import io.refloat.server.wal.GroupCommitTimer;
-import io.refloat.server.wal.ReadLease;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
@@ -40,7 +40,7 @@ public final class WriteHandler {
   private final HostedShards shards;
   private final HostingContext host;
   private final MaintenanceScheduler upkeep;
-  private final ReadLease lease;
+  private final FenceCheck fenceCheck;
   private final VersionGate version;
   private final TransitTime transit;
   private final RetriedRows retried = new RetriedRows();
@@ -49,14 +49,14 @@ public final class WriteHandler {
       HostedShards shards,
       HostingContext host,
       MaintenanceScheduler upkeep,
-      ReadLease lease,
+      FenceCheck fenceCheck,
       long incarnation,
       VersionGate version) {
     this.version = version;
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
-    this.lease = lease;
+    this.fenceCheck = fenceCheck;
     this.transit = new TransitTime(incarnation, host.lifetime().environment());
   }
 
@@ -235,9 +235,9 @@ public final class WriteHandler {
 
     @Override
     public CompletableFuture<List<Outcome>> finish(List<Supplier<Outcome>> begun) {
-      // A replaced server may not have heard of a new family, so its verdict needs the lease.
+      // A replaced server may not have heard of a new family, so its verdict must be confirmed.
       CompletableFuture<Boolean> isOwner =
-          begun.stream().anyMatch(Begun::isInvalid) ? lease.confirm() : completedFuture(true);
+          begun.stream().anyMatch(Begun::isInvalid) ? fenceCheck.fresh() : completedFuture(true);
       var decided = new CompletableFuture<Boolean>();
       completeOnceDecided(begun, decided);
       commit(request);

@@ -14,13 +14,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Finds out from storage, by no clock, that the log is still this server's. One round is under way
- * at a time, and all who come meanwhile share the next.
+ * Keeps a server that was replaced without knowing it from answering out of stale memory. It finds
+ * out from storage, by no clock, that the log is still this server's. One round is under way at a
+ * time, and all who come meanwhile share the next.
  *
  * <p>Storage is first asked in the way that stores nothing. If that gives no yes in good time, an
  * append decides: it is what leaves a slow node behind, and what learns of a fence.
  */
-final class FenceCheck {
+public final class FenceCheck {
   /** When storage has next to no room, what is left of a log's last block must be made to last. */
   private static final Duration GAP_WHEN_EXHAUSTED = Duration.ofMillis(50);
 
@@ -32,7 +33,7 @@ final class FenceCheck {
   private final SharedRounds rounds;
   private final SharedRounds clockRounds;
 
-  FenceCheck(
+  public FenceCheck(
       WriteAheadLog log,
       Supplier<StorageSpace> space,
       Consumer<ClockReading> clocks,
@@ -49,15 +50,27 @@ final class FenceCheck {
   }
 
   /** True if no fence had finished at some moment after this call began. Never blocks. */
-  CompletableFuture<Boolean> fresh() {
+  public CompletableFuture<Boolean> fresh() {
     return rounds.join();
+  }
+
+  /**
+   * The same for a read that has queued an edit, so that one trip to storage serves for both.
+   *
+   * @param needsClocks unless {@link #fresh} has asked for them
+   */
+  public CompletableFuture<Boolean> freshByAppend(boolean needsClocks) {
+    if (needsClocks) {
+      askForClocks();
+    }
+    return append();
   }
 
   /**
    * For a read that an append confirms. These answers need no disk, and so come first. A shared
    * round may not, but is far cheaper under a backlog.
    */
-  void askForClocks() {
+  private void askForClocks() {
     if (lifetime.environment().isStarved()) {
       clockRounds.join();
     } else {
@@ -80,8 +93,7 @@ final class FenceCheck {
     return unfenced.whenComplete((_, _) -> late.cancel());
   }
 
-  /** The same by an append, which also takes the edits that are queued. */
-  CompletableFuture<Boolean> append() {
+  private CompletableFuture<Boolean> append() {
     return space.get().level() == StorageSpace.Level.EXHAUSTED
         ? lifetime.endsWithin(GAP_WHEN_EXHAUSTED).thenCompose(_ -> log.commitCounted())
         : log.commitCounted();

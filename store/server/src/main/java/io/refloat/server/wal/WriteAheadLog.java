@@ -190,11 +190,6 @@ public final class WriteAheadLog {
     return last == null ? Long.MAX_VALUE : environment.nanos() - last.sentNanos();
   }
 
-  /** Whether an append is under way, or edits are being gathered for one. */
-  boolean isAppending() {
-    return !inFlight.isEmpty() || !unsent.isEmpty();
-  }
-
   /** How long the oldest unacknowledged append has waited. */
   public Duration stalledFor() {
     Append oldest = inFlight.peek();
@@ -301,7 +296,7 @@ public final class WriteAheadLog {
     edits.forEach(edit -> bytes.put(edit.bytes()));
 
     // The end moves after the edits are taken, and before the entry is sent. Trimming counts on the
-    // first of these, and the read lease on the second.
+    // first of these, and the confirming of reads on the second.
     Entry entry = next;
     next = new Entry(entry.position.after(Math.max(size, entry.leastBytes)));
     var append = new Append(entry, environment.nanos(), edits, size, new CompletableFuture<>());

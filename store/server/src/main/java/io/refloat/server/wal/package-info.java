@@ -1,5 +1,5 @@
 /**
  * The server's one write-ahead log, which all its shards share. Being able to append to it is what
- * makes the server their owner, so the read lease is here too.
+ * makes the server their owner, so reads are confirmed here too.
  */
 package io.refloat.server.wal;

@@ -25,7 +25,7 @@ final class ClockFaults {
     random = new SplittableRandom(~seed);
   }
 
-  /** Does nothing with read leases, whose operator has vouched for these clocks. */
+  /** Strikes only in the runs that have no lease, as shipped. */
   static void start(SimulatedStore store, Knobs knobs, long seed, Duration length) {
     if (knobs.lease().isZero()) {
       var faults = new ClockFaults(store, seed);

@@ -233,9 +233,9 @@ final class Mischief {
     };
   }
 
-  /** Without a lease, as shipped, no read may be stale even if its server's clocks stood still. */
+  /** No read may be stale even if its server's clocks stood still. */
   private void pause(Member<?> victim) {
-    if (knobs.lease().isZero() && store.servers.contains(victim) && random.nextBoolean()) {
+    if (store.servers.contains(victim) && random.nextBoolean()) {
       log.info("At {}: the clocks of {} stand still too", store.simulation.elapsed(), victim);
       victim.process().suspend();
     } else {
@@ -251,7 +251,7 @@ final class Mischief {
             other -> part.accept(outward ? victim.host : other, outward ? other : victim.host));
   }
 
-  /** Only clients can reach it, so nothing but its lease stands between them and stale answers. */
+  /** Only clients can reach it, so nothing but its fence stands between them and stale answers. */
   private void maroon(Member<?> victim) {
     victim.storageStalled = random.nextBoolean();
     for (Member<?> other : store.all()) {

@@ -11,7 +11,7 @@ public final class PassedOptions {
   @Option(
       names = "--server-option",
       paramLabel = "OPTION",
-      description = "For every 'run server', as in --server-option=--lease-ms=100. Repeatable.")
+      description = "For every 'run server', as in --server-option=--gather-ms=0. Repeatable.")
   private List<String> server = new ArrayList<>();
 
   @Option(

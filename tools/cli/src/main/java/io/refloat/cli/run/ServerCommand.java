@@ -32,21 +32,13 @@ final class ServerCommand extends NodeCommand {
 
   @Mixin private CoordinatorsOption coordinators;
 
-  /**
-   * The lease is off by default. It saves most reads their round trips to storage: with 50 ms, 64
-   * threads got 45,000 to 47,000 rows a second against 20,000 to 21,000, and one get took 0.4 ms
-   * against 1.2. It is off because a server whose clocks stood still would return overwritten
-   * values. Turn it on only for machines that are never suspended. See
-   * journal/bugs/suspended-server-reads-stale.md.
-   */
+  /** Kept so that older configurations start. See journal/bugs/lease-outlasts-a-suspension.md. */
   @Option(
       names = "--lease-ms",
       paramLabel = "N",
       description =
-          "How long reads are answered after an append, and so how long the next owner of a shard"
-              + " waits. 0 confirms every read with storage and trusts no clock. Give more, such as"
-              + " 50, only if this machine is never suspended and its clock never stands still:"
-              + " it could then return overwritten values. Default: 0.")
+          "Leave it out. It only makes the next owner of a shard wait so long,"
+              + " since storage confirms every read. Default: 0.")
   private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
 
   @Option(
