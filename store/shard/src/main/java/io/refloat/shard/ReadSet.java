@@ -183,7 +183,8 @@ record ReadSet(
       ReadSet read, Selection selection, boolean mayHaveMore, Set<String> familiesWithMore) {
     /** What would be read now, or null if only a new read can tell. */
     @Nullable ReadSet at(Expiry present, byte[] row) {
-      if (!present.differsOnlyInTime(read.expiry())) {
+      if (!present.differsOnlyInTime(read.expiry())
+          || present.mayUncoverSince(read.expiry(), row)) {
         return null;
       }
       Predicate<ResultCell> spared =
@@ -192,7 +193,8 @@ record ReadSet(
                   read.expiry(),
                   row,
                   present.schema().named(it.column().family()).id(),
-                  it.timestampMicros());
+                  it.timestampMicros(),
+                  it.fromBehind());
       Predicate<ResultCell> kept =
           it ->
               spared.test(it)

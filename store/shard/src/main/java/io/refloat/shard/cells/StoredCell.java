@@ -24,6 +24,9 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** In the tag of a put whose timestamp a server picked, in every format. */
   public static final int PICKED = 64;
 
+  /** In the tag of a put whose sender's clock was behind, in every format from version 10 on. */
+  public static final int FROM_BEHIND = 128;
+
   private static final int LONGER_THAN_ANY_ROW_KEY = 8 << 10;
 
   private static final byte[] NOTHING = {};
@@ -40,7 +43,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private long epoch = Long.MAX_VALUE;
   private long counter = Long.MAX_VALUE;
   private int limitsVersion;
-  private boolean picked;
+  private int origin;
   private byte[] valueArray = NOTHING;
   private int valueFrom;
   private int valueTo;
@@ -145,7 +148,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     qualifierTo = other.qualifierTo;
     setVersion(other.timestamp, other.epoch, other.counter);
     limitsVersion = other.limitsVersion;
-    picked = other.picked;
+    origin = other.origin;
     valueArray = other.valueArray;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
@@ -180,7 +183,7 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** The same, where the limits version is not stored next. */
   public void setLimitsVersion(int tag, int version) {
-    picked = (tag & PICKED) != 0;
+    origin = tag & (PICKED | FROM_BEHIND);
     limitsVersion = version;
   }
 
@@ -224,7 +227,17 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** Of a put: whether a server picked its timestamp, rather than a client. */
   public boolean isPicked() {
-    return picked;
+    return (origin & PICKED) != 0;
+  }
+
+  /** Of a put: whether a limit on age goes by the clock of its writer, which was behind. */
+  public boolean isFromBehind() {
+    return (origin & FROM_BEHIND) != 0;
+  }
+
+  /** The bits of its tag that say where its timestamp came from. */
+  public int origin() {
+    return origin;
   }
 
   public Sequence sequence() {

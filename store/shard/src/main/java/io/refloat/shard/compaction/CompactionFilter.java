@@ -74,12 +74,15 @@ public final class CompactionFilter {
     if (versions == null || cell.sequence().isBefore(columnDeleted)) {
       return false;
     }
-    if (horizons.hide(cell)) {
-      // A row that is being read in pieces may need it until then.
+    boolean isBelowHorizon = horizons.hide(cell);
+    boolean seesAll = reach == CompactionScope.FROM_THE_START;
+    boolean isVisible = seesAll && versions.isVisible(cell, isBelowHorizon);
+    if (isBelowHorizon) {
+      // A row that is being read in pieces may need it until then. So may a put from behind.
       return cell.timestamp() >= oldestKept && !versions.expiredFormerly(cell);
     }
-    return reach == CompactionScope.FROM_THE_START
-        ? versions.isVisible(cell)
+    return seesAll
+        ? isVisible || versions.mayHideOneFromBehind(cell)
         : versions.mayMatter(cell, reach == CompactionScope.UNBROKEN);
   }
 

@@ -20,6 +20,7 @@ import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -61,6 +62,12 @@ public final class EditBuilder {
 
   /** The families with no limit on age that get timestamps from a sender who is behind. */
   private Set<FamilySpec> stampedFromBehind = Set.of();
+
+  /** The puts with those timestamps. */
+  private final Set<NewCell> ofLaggingSender = new TreeSet<>();
+
+  /** The versions to mark. One that is deleted and put back keeps its mark. */
+  private final Set<NewCell> fromBehind = new TreeSet<>();
 
   /** Holds for a put whose sender's clock cannot matter. */
   private Predicate<NewCell> addsNothing = _ -> false;
@@ -112,6 +119,8 @@ public final class EditBuilder {
         pickedBefore.add(version);
       }
     }
+    selected.forEach(this::keepMark);
+    pickedVersions.forEach(this::keepMark);
     outcome = decide(selected);
     if (!(outcome instanceof Outcome.Applied)) {
       cells.clear();
@@ -157,6 +166,17 @@ public final class EditBuilder {
     return !stampedFromBehind.isEmpty();
   }
 
+  /** Lets the lags hold back only this sender's puts, and not their whole rows. */
+  public void markPutsOfSender() {
+    fromBehind.addAll(ofLaggingSender);
+  }
+
+  private void keepMark(ResultCell cell) {
+    if (cell.fromBehind()) {
+      fromBehind.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
+    }
+  }
+
   /** One for each such family. */
   public List<WriterLag> lagsOfSender() {
     var rows = new KeyRange(change.row(), Arrays.copyOf(change.row(), change.row().length + 1));
@@ -170,7 +190,8 @@ public final class EditBuilder {
                     rows,
                     now.micros(),
                     lagOfSender(),
-                    now.steps().shiftMicros()))
+                    now.steps().shiftMicros(),
+                    fromBehind.containsAll(ofLaggingSender)))
         .toList();
   }
 
@@ -189,7 +210,13 @@ public final class EditBuilder {
   /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
   public byte[] encode(Sequence sequence) {
     var receipt = new EditHeader(change.id(), outcome, pickedTimestamp);
-    return EditFormat.encode(change.row(), sequence, receipt, cells);
+    return EditFormat.encode(change.row(), sequence, receipt, markedCells());
+  }
+
+  private Collection<NewCell> markedCells() {
+    return fromBehind.isEmpty()
+        ? cells
+        : cells.stream().map(it -> fromBehind.contains(it) ? it.asFromBehind() : it).toList();
   }
 
   // The mutations are gone through even if the condition fails, so that a bad one is always
@@ -263,6 +290,9 @@ public final class EditBuilder {
     NewCell top = version(put.column(), schema.roundedDown(highest), true, put.value());
     for (NewCell old : replaceable.subSet(top, true, exact, true)) {
       if (old.picked() || put.ofAny()) {
+        if (ofLaggingSender.contains(exact)) {
+          ofLaggingSender.add(old);
+        }
         replace(version(put.column(), old.timestamp(), old.picked(), put.value()));
         return;
       }
@@ -349,6 +379,7 @@ public final class EditBuilder {
     if (family.maxAgeMicros() <= 0 && lagOfSender() > 0) {
       stampedFromBehind = stampedFromBehind.isEmpty() ? new LinkedHashSet<>() : stampedFromBehind;
       stampedFromBehind.add(family);
+      ofLaggingSender.add(version);
     }
     return version;
   }

@@ -28,6 +28,9 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
   private static final int ROWS_AS_BEFORE = 0;
   private static final int ROWS_FOLLOW = 1;
 
+  /** Beside either of those, from version 10 on. */
+  private static final int SPARES_MARKED = 2;
+
   /** In place of the count, from version 8 on. No earlier version stored a count of 0. */
   private static final int LAGS_FOLLOW = 0;
 
@@ -60,6 +63,7 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
         .anyMatch(
             it ->
                 it.family() == family
+                    && !it.sparesMarked()
                     && highestTimestamp < it.oldestKeptMicros()
                     && newest.isBefore(it.loggedAt())
                     && it.rows().covers(rows));
@@ -124,11 +128,12 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
     out.writeVarLong(all.size());
     KeyRange rows = KeyRange.ALL;
     for (Horizon horizon : all) {
+      int spares = horizon.sparesMarked() ? SPARES_MARKED : 0;
       if (horizon.rows().equals(rows)) {
-        out.writeByte(ROWS_AS_BEFORE);
+        out.writeByte(ROWS_AS_BEFORE | spares);
       } else {
         rows = horizon.rows();
-        out.writeByte(ROWS_FOLLOW);
+        out.writeByte(ROWS_FOLLOW | spares);
         writeRange(out, rows);
       }
       out.writeVarLong(horizon.family());
@@ -148,12 +153,13 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
       count = in.readVarInt();
     }
     for (int left = count; left > 0; left--) {
-      if (in.readByte() != ROWS_AS_BEFORE) {
+      int flags = in.readByte();
+      if ((flags & ROWS_FOLLOW) != 0) {
         rows = readRange(in);
       }
       int family = in.readVarInt();
       var loggedAt = new Sequence(in.readVarLong(), in.readVarLong());
-      read.add(new Horizon(family, rows, loggedAt, in.readVarLong()));
+      read.add(new Horizon(family, rows, loggedAt, in.readVarLong(), (flags & SPARES_MARKED) != 0));
     }
     return new Horizons(read, lags);
   }

@@ -14,7 +14,6 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -274,7 +273,6 @@ class LaggingWritersTest {
   }
 
   @Test
-  @KnownBug(id = "PC11", failsWith = "a cell of a day")
   void aSlowWriterHoldsUpNoOtherCellOfItsRow() {
     run(
         Duration.ZERO,
