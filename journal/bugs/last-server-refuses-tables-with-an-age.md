@@ -23,4 +23,8 @@ Where a clock answers and disagrees, the server cannot tell which of the two is 
 
 With [anchored clocks](../decisions/anchored-clocks.md) the monotonic clocks of file nodes confirm the time, also after a suspension and whatever their wall clocks show (`RunningTimeWithFileNodesTest.theLastServerServesWithNoCoordinatorByTheClocksOfFileNodes`). It stays on HDFS.
 
+**An attempt with the NameNode's clock.** The times of new files would show its wall clock. In the simulation we gave storage such a clock, and let it stand still with the server's, as it does if they share a host.
+The woken server then answered by its stale time, where `RunningTimeTest.noWallClockConfirmsTheTimeOfAServerThatWasSuspended` demands a refusal. Its stamps would be as stale, and expire early.
+HDFS names no rack for a NameNode, and an address does not show a shared host. So this trades an outage that any coordinator ends for a risk of loss, and we did not build it for HDFS. It would be sound if an operator named the NameNode's rack, which has not been tried.
+
 **Test.** `RunningTimeTest.theLastServerServesWithNoCoordinatorThoughStorageShowsNoClock` is expected to fail.
