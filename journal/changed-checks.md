@@ -433,6 +433,10 @@ Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [on
 
 Four cases failed in CI at `63da2a97`. The test's model looked for a snapshot's unflushed edits only in logs, and from version 10 they may lie in the coordinator's state. It now finds them there too, as its stand-in servers always did, and leaves out cleared ones. The assertions are the same. Nobody else has checked this change.
 
+## Drops below version 6 (N12)
+
+The client now refuses a drop, or an alteration that deletes cells, at version 5 unless it purges. The drills' `OperationStream` gives such a request again with a purge, which does there what the first did before. `UpgradeTest.nothingOfSnapshotsIsRecordedBeforeVersionSix` sends the same plain drop as before, but past the client. Two scripted coordinators now answer `GetStatus`. No assertion was eased. Nobody else has checked this change.
+
 ## Refusals on full disks in a storm
 
 `StoreDrillsTest.aMinuteOfChaosBreaksNoPromise` failed in CI at `99824313`, with the seed 333453232: writes were refused as `STORAGE_FULL`, with all five file nodes full.

@@ -444,7 +444,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | PC22 | [A successor forgot the room of a running restore](successor-forgot-a-restores-room.md) | fixed |
 | PC23 | [Slow backups held every lane for a whole file](slow-backups-held-every-lane.md) | fixed |
-| OT13 | [An undo was deleted for room that it did not take](handovers-counted-as-disk.md) | fixed |
+| OT13, CO14 | [An undo was deleted for room that it did not take](handovers-counted-as-disk.md) | fixed |
+| CO13 | [An undo gave one shard more edits than its open could carry](undo-gave-one-shard-too-many-edits.md) | fixed |
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4, CN22 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |

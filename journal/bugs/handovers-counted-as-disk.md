@@ -1,8 +1,8 @@
 # An undo was deleted for room that it did not take
 
-Id: OT13. Status: fixed.
+Id: OT13, CO14. Status: fixed.
 
-Found by: an independent test of the operator's tools at `99824313`, on real processes.
+Found by: independent tests of the operator's tools and of the core at `99824313`, on real processes.
 
 ## What a user saw
 

@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -65,6 +66,11 @@ final class HeirPlanner {
     final Heirs heirs;
     final CompletableFuture<HeirPlan> plan = new CompletableFuture<>();
 
+    /**
+     * Left out of the plan, since each heir is sent the handed-over edits of all that are in it.
+     */
+    final Set<ShardId> bulky = new HashSet<>();
+
     /** Once it has been followed or dropped, a draft would come too late. */
     volatile boolean isOver;
 
@@ -74,8 +80,14 @@ final class HeirPlanner {
       revision = state.revisionOf(id);
       manifest = state.manifests().of(id);
       report = loads.reportOf(id);
+      long handedOver = 0;
       for (ShardId shard : state.shardsOn(id)) {
         shards.add(state.shard(shard));
+        long bytes = shards.getLast().handedOverBytes(state);
+        handedOver += bytes;
+        if (bytes > 0 && handedOver > ShardState.MOST_HANDED_OVER_BYTES) {
+          bulky.add(shard);
+        }
       }
     }
   }
@@ -199,6 +211,7 @@ final class HeirPlanner {
     for (ShardState shard : shards) {
       if (shard.goal() instanceof TargetState.Open
           && !shard.isQuarantined()
+          && !planning.bulky.contains(shard.id())
           && PendingCommand.fitsOneOpen(shard)) {
         plain.put(shard.id(), shard.withEditsIn(owner.incarnation(), 0));
         tables.add(shard.table());

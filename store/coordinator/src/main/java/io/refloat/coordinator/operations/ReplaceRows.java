@@ -175,8 +175,14 @@ public record ReplaceRows(
     if (!snapshot.isEmpty()) {
       step.change(new ClusterChange.SnapshotRestored(snapshot, options.maxAgeMicros()));
     }
+    if (returnsRange) {
+      new ReturningEdits(step.state(), sourceIn(step.state()).orElseThrow())
+          .splits()
+          .forEach(step::change);
+      return step.done();
+    }
     // Other tables may have taken the room meanwhile.
-    return returnsRange ? step.done() : check(step);
+    return check(step);
   }
 
   private Next open(Step<ClusterState, ClusterChange, Effect> step) {

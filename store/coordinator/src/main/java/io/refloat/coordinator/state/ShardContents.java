@@ -40,6 +40,15 @@ public record ShardContents(
     return bytes;
   }
 
+  /** The size of the edits that the coordinator keeps for it. */
+  public long handedOverBytes(ClusterState state) {
+    long bytes = 0;
+    for (UnflushedWalRef bequest : bequests) {
+      bytes += state.isHandedOver(bequest) ? bequest.bytes() : 0;
+    }
+    return bytes;
+  }
+
   /** The path of every reference, so a path may come more than once. */
   public Stream<String> paths() {
     return Stream.concat(files.stream().map(SortedFileRef::path), unflushedPaths());

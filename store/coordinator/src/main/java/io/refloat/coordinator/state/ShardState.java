@@ -15,6 +15,8 @@ public record ShardState(
     Assignment assignment,
     TargetState goal,
     long version) {
+  /** Of {@link #handedOverBytes}, what one open should carry at most. */
+  public static final long MOST_HANDED_OVER_BYTES = 4 << 20;
 
   /** An open takes a moment, so even two deaths within one are rare. But racks do fail in turn. */
   public static final int DEATHS_FOR_QUARANTINE = 3;
@@ -75,10 +77,7 @@ public record ShardState(
 
   /** The size of the edits that earlier owners have handed over, and that each open carries. */
   public long handedOverBytes(ClusterState state) {
-    return contents.bequests().stream()
-        .filter(state::isHandedOver)
-        .mapToLong(UnflushedWalRef::bytes)
-        .sum();
+    return contents.handedOverBytes(state);
   }
 
   /** With a reference to what its owner has logged and not flushed, of about so many bytes. */

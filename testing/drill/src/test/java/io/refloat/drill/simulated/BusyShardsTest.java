@@ -18,6 +18,7 @@ import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.drill.stage.Session;
 import io.refloat.knownbug.KnownBug;
@@ -104,6 +105,35 @@ class BusyShardsTest extends SnapshotTestCase {
           assertThat(it.rows("t")).containsExactly("1", "2", "5", "6", "7", "9", "c");
           it.run(compactTable("t"));
           assertThat(it.rows("t")).containsExactly("1", "2", "5", "6", "7", "9", "c");
+        });
+  }
+
+  /** An open carries them all, and must fit one message. */
+  @Test
+  void anUndoGivesNoShardTheLastEditsOfTooManyOthers() {
+    run(
+        it -> {
+          Table table = it.cluster().create("many", 100);
+          List<ByteString> keys = evenHexSplits(100);
+          keys.forEach(key -> table.write(RowChange.of(key).put("f", "q", "v")));
+          it.run(flushTable("many"));
+          table.write(RowChange.of(keys.getLast()).put("f", "q", "the flush waits for this"));
+          it.delayFiles(Duration.ofSeconds(2));
+          long id = it.admin().submit(deleteRange("many", copyFromUtf8("0"), ByteString.EMPTY));
+          String large = "v".repeat(100_000);
+          it.cluster().sleep(Duration.ofMillis(500));
+          keys.forEach(key -> table.write(RowChange.of(key).put("f", "late", large)));
+          it.admin().await(id);
+          it.delayFiles(Duration.ZERO);
+          keys.forEach(_ -> it.run(OperationRequest.mergeShards("many", ByteString.EMPTY)));
+
+          it.run(restoreSnapshot(it.admin().undoOf(id).orElseThrow().getName()));
+
+          assertThat(it.admin().shards("many")).hasSize(3);
+          it.cluster().restartAll(it.cluster().storage);
+          assertThat(table.scan(Scan.all()).stream().map(row -> row.cells().size()))
+              .hasSize(keys.size())
+              .containsOnly(2);
         });
   }
 

@@ -17,7 +17,10 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.DropTable;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.nio.ByteBuffer;
@@ -116,7 +119,9 @@ class UpgradeTest {
           assertThatThrownBy(() -> admin.run(OperationRequest.createSnapshot("t", "s")))
               .hasMessageContaining("needs cluster version 6");
           assertThat(admin.operations(false)).hasSize(1);
-          admin.run(OperationRequest.dropTable("t"));
+          dropAsAClientOfVersionFive(store, "t");
+          simulation.await("it is dropped", SETTLED, () -> admin.operations(true).isEmpty());
+          assertThat(admin.tables()).isEmpty();
           assertThat(admin.snapshots()).isEmpty();
 
           admin.finalizeUpgrade();
@@ -124,6 +129,21 @@ class UpgradeTest {
           admin.run(OperationRequest.dropTable("t"));
           assertThat(admin.snapshots()).hasSize(1);
         });
+  }
+
+  /** It cannot ask for a purge. Only the active coordinator takes the call. */
+  private static void dropAsAClientOfVersionFive(SimulatedStore store, String table) {
+    var drop =
+        SubmitRequest.newBuilder()
+            .setToken("drop")
+            .setTable(table)
+            .setDropTable(DropTable.getDefaultInstance())
+            .build();
+    var network = store.simulation.driver().network();
+    assertThat(store.addresses())
+        .map(it -> network.call(it, AdminGrpc.getSubmitMethod(), drop, SETTLED))
+        .map(reply -> reply.handle((_, failure) -> failure == null).join())
+        .containsOnlyOnce(true);
   }
 
   private interface Script {
