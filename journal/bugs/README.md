@@ -52,6 +52,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | open |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
+| N52 | [Ten thousand queued operations drain slowly on few cores](queued-operations-drain-slowly.md) | open |
 | GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
 | GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries |

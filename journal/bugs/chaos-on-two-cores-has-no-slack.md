@@ -129,6 +129,14 @@ These are all the whole runs of `starved` before and after. Each had three cores
 Only the last two compared clocks as often as ever, and all six still stretched replays' waits for memory. The last column counts from the first start of a process, some seconds sooner than the check does.
 A later cut is the worse one: its opens take 10 to 28 s, where a first cut's took about 4 in the two runs that we read. We did not find out why. It inherits longer tails, more runs and operations under way.
 
+## One more run
+
+Seed 415526007 at `aa20d2d4`, on three cores of a machine with a load of about 150, had outages of up to 55 s under load. **Its last scans failed** after 70 s. Nothing was changed for it, but its logs show three things.
+
+- **A later cut is slow even with no backlog.** The last one has no load at all. From the time's cold start to the last open it took 24 s, where the first cut took 7 s under load. So the cause lies in what the shards inherit, or in the machine's speed, and not in the clients. Each inherited run is opened by a read of its own, and those have not been counted.
+- **A starved coordinator's limit on silence is stretched twice.** After a rack's loss, a new coordinator evicted the silent server after 24 s, which its detector counted as 6.8 s. The limit is tripled, and besides that a tick counts for at most 0.2 s however late it is. We left that, since there was no time to show that a shorter wait evicts no healthy server.
+- Servers went on marking the time in the catalog beside an active coordinator, about once a second each, and single marks took up to 12 s.
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.

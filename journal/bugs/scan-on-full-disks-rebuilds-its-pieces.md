@@ -25,6 +25,7 @@ That takes a budget of under 2 MB, so only tests' servers could meet it. The fir
 ## Tests
 
 `RecoveryTest.aScanOnFullDisksReadsTheDeadLogOnlyAFewTimes` scans a log of 7 MB. It read 132 MB without the fix, and reads 18 MB. `alsoOnFullDisks` passes unchanged.
+The program that found the bug was run again once, on four cores of a busy machine. Its scan took 18 s, and gave every row rightly.
 
 ## What it cost, and what remains
 

@@ -40,4 +40,4 @@ The survivor of two machines now serves a table with a limit on age after 27 s o
 
 **What is open.** A standby takes some twenty round trips to decide on a takeover. From 1.6 s on, which is near the 2 s of silence that count as death, the catalog reports file nodes as silent and the coordinators' log is never sealed. That has not been traced.
 
-**Tests.** `DistantNodesTest.overRoundTripsOf900Millis` and `SlowLinkTest.alsoATableWithALimitOnAge` were the expected failures, and pass unchanged. `DistantNodesTest.aCoordinatorDoesNotResignWhileServersAreJoiningIt` is for the second cause, and `overRoundTripsOf1600Millis` is the expected failure.
+**Tests.** `DistantNodesTest.overRoundTripsOf900Millis` and `SlowLinkTest.alsoATableWithALimitOnAge` were the expected failures, and pass unchanged. `IsolationTest` fails without the second fix, and `DistantNodesTest.overRoundTripsOf1600Millis` is the expected failure.

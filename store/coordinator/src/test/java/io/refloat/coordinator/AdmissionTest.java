@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.control.ShardCommand;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +53,43 @@ class AdmissionTest {
           assertThat(offline).hasSizeGreaterThan(3).allMatch(count -> count <= mostOffline);
           assertThat(cluster.status().getShards()).isEqualTo(24 + SHARDS);
           assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  /**
+   * As in {@code drill stuck-lock} on four cores, whose servers together take 35 ms for each flush,
+   * close or open.
+   */
+  @Test
+  @KnownBug(id = "N52", failsWith = "[the time that 10,000 would take]")
+  void tenThousandOperationsOnFewProcessorsEndWithinTenMinutes() {
+    SimulatedCluster.run(
+        1,
+        1,
+        12,
+        cluster -> {
+          createWideTable(cluster);
+          var ends = new LinkedHashMap<List<?>, Duration>();
+          cluster.world.stalling =
+              command -> {
+                Duration now = cluster.simulation.elapsed();
+                List<?> step = List.of(command.getEpoch(), command.hasFlush(), command.hasClose());
+                Duration free = ends.isEmpty() ? now : ends.lastEntry().getValue();
+                Duration turn = Collections.max(List.of(now, free));
+                return now.compareTo(ends.computeIfAbsent(step, _ -> turn.plusMillis(35))) < 0;
+              };
+          Duration start = cluster.simulation.elapsed();
+          List<Long> splits =
+              IntStream.range(0, SHARDS)
+                  .mapToObj(i -> cluster.submit(Ask.split("wide", key(i) + "m")))
+                  .toList();
+          for (long split : splits) {
+            cluster.awaitEnd(split);
+          }
+
+          assertThat(cluster.simulation.elapsed().minus(start).multipliedBy(10_000 / SHARDS))
+              .as("the time that 10,000 would take")
+              .isLessThan(Duration.ofMinutes(10));
         });
   }
 

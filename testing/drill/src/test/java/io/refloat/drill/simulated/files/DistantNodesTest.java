@@ -33,12 +33,6 @@ class DistantNodesTest {
     assertBackWithinAMinute(900);
   }
 
-  /** Over 10 s pass between the beginning of the term and the first heartbeat. */
-  @Test
-  void aCoordinatorDoesNotResignWhileServersAreJoiningIt() {
-    assertBackWithin(Duration.ofSeconds(80), 1_400);
-  }
-
   @Test
   @KnownBug(id = "N26", failsWith = "the outage")
   void overRoundTripsOf1600Millis() {
@@ -46,10 +40,6 @@ class DistantNodesTest {
   }
 
   private void assertBackWithinAMinute(int roundTripMillis) {
-    assertBackWithin(Duration.ofMinutes(1), roundTripMillis);
-  }
-
-  private void assertBackWithin(Duration limit, int roundTripMillis) {
     Simulation.run(
         1,
         simulation -> {
@@ -68,7 +58,7 @@ class DistantNodesTest {
             hosts.forEach(StorageHost::start);
 
             var read = client.table("t").getAsync(ByteString.copyFromUtf8("row"), Cells.NEWEST);
-            simulation.await("the outage ends", limit, read::isDone);
+            simulation.await("the outage ends", Duration.ofMinutes(1), read::isDone);
             assertThat(read.join()).isPresent();
           }
         });
