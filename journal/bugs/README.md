@@ -44,7 +44,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open in part |
 | N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md) | open in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
-| RV3 | [Every four flushes waited for a look at all shards](flushes-waited-for-a-look-each.md) | open |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
@@ -84,6 +83,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BH1, BH2, BH3 | [The horizons beside a lag starve slow requests, and stop after a raised limit](horizons-beside-a-lag.md) | fixed |
 | SR1 | [Batches of reads outlasted their calls](batches-of-reads-outlasted-their-calls.md) | fixed |
 | CO5 | [On full disks, a scan of a recovered shard keeps rebuilding its pieces](scan-on-full-disks-rebuilds-its-pieces.md) | fixed |
+| RV3 | [Every four flushes waited for a look at all shards](flushes-waited-for-a-look-each.md) | fixed |
 | RV2 | [A long tail was read again for every few shards](long-tail-was-read-again-and-again.md) | fixed |
 | AS10 | [Probes to dead machines crowded out those to live ones](probes-to-the-dead-crowded-out-the-rest.md) | fixed |
 | N25 | [Opens made their reads in turn, and joins got only 3 s](opens-made-their-reads-in-turn.md) | fixed |

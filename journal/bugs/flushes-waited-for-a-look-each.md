@@ -1,6 +1,6 @@
 # Every four flushes waited for a look at all shards
 
-Id: RV3. Status: open for long tails.
+Id: RV3. Status: fixed, with little slack on busy cores.
 
 Found by: an independent test of recovery at `67bf8071`.
 
@@ -39,6 +39,15 @@ Flushes were a sixth of its samples. Most of the rest was work that goes on for 
 - The coordinator divides the opens of orphans only by the size of the call, as it did those that it had planned ahead. So one pass serves them all, and what does not fit is put aside in order of shard.
 
 With both, the same run took 53 s and read 473 MB. They were not timed apart. A flush then costs all nodes together about 9 ms of processor time, which is over half of all work. Only files that several shards share could remove that.
+
+These are all the other runs, on the same cores and with no profiler.
+
+| build | tails, MB | last shard back |
+|---|---|---|
+| without the two changes | 41, 42 | 88 s |
+| `aa20d2d4` | 13, 40 | 29 s |
+| `aa20d2d4` | 18, 19 | 32 s |
+| `aa20d2d4`, with `--split-ahead-kb=0` to force the longest tails | 46, 46 | 53 s |
 
 ## The tests
 
