@@ -1,6 +1,6 @@
 # HBase's filters were applied in another order than HBase's
 
-Id: CN16, GW6. Status: fixed where a gateway can tell.
+Id: CN16, GW6, CN24. Status: fixed where a gateway can tell.
 
 Found by: an independent test of the clients at `2e3b458a`, which compared 132 requests with HBase 2.6.4.
 
@@ -23,7 +23,7 @@ To return the other families would answer that wrongly. To refuse the shape woul
 We had also kept Bigtable's meaning of an empty value, for programs that rely on it. That left a wrong answer in HBase's own API, so the changelog has an upgrade step instead.
 Our first groups were written `(?:`, and a pattern on families may have no colon.
 
-**What is left.** Each of these arrives as the same bytes as a valid request with another answer. `ForeignClientsTest` has an expected failure for the first four.
+**What is left.** Each of these arrives as the same bytes as a valid request with another answer. `ForeignClientsTest` has an expected failure for the first four, and for the last two, which an independent test found at `99824313` (CN24).
 
 | request | arrives as |
 |---|---|
@@ -33,6 +33,8 @@ Our first groups were written `(?:`, and a pattern on families may have no colon
 | One family's range of time, on all versions, with nothing else | `addFamily` and `setTimeRange` |
 | Families' ranges that are all one millisecond long | `FamilyFilter`s and `TimestampsFilter`s |
 | The empty pattern | A comparison with the empty value |
+| An `Append` with a range of time | A plain `Append` |
+| `setLimit` beside a larger `PageFilter` | That filter alone |
 
 **Compared again** with HBase 2.6.4, seven of the ten have its answers, and one is refused. The flags and the offset still differ.
 So do two things that are not in a request: the library leaves `Result.getExists` unset, and a list of 30,000 puts left an earlier value in 6 of 1,000 cells, probably since it sends the list's parts side by side.

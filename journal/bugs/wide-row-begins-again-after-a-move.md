@@ -14,6 +14,7 @@ These cures were considered. None was built.
 |---|---|
 | Try until the timeout | Fails as well if moves come faster than one read, and a filtered scan would never end |
 | Read on if the row has no later edit | Tears a row at a range delete, an undo or a restore |
+| Send a digest of the pieces so far, which the next server checks by reading them again | It needs no stored format. But one request would read up to 256 MB, and a row that changes would still fail |
 | Record for each shard the last epoch at which its rows changed with no edit | The likely cure for a row that does not change. It changes a stored format |
 
 **Test.** `CutRowTest.aRowIsReadOnAfterItsShardHasMoved`, an expected failure.

@@ -11,6 +11,7 @@ Found by: an independent test of clients at `3267f43f`.
 **Fix.** It ends as `ABORTED`, with an unknown effect, which tells the caller to begin again. Work that is pinned to the old table still gets `NOT_FOUND`.
 To send it again unasked is safe only if the drop came before the request. The client cannot tell that without asking the coordinator for the new table's age, which was not built.
 The map's news cannot carry that age, since it is made at the creation and it is its delay that matters. Nor can the write simply be repeated, since `undrop` would bring its first copy back.
+Even the coordinator's answer would date the drop only to within that answer's time on the way. The expected failure writes 0.5 s after the drop, over a link of 1 s, so no answer could clear it.
 
 **Test.** `WriteTest.aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused` was seen to fail. `aWriteThatBeganAfterItsTableWasMadeAgainReachesTheNewOneThoughItsReplyIsLost` is expected to fail.
 

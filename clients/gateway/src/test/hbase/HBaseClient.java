@@ -175,6 +175,11 @@ void altered(Connection connection, String request) throws Exception {
       var both = new FilterList(older, new ColumnRangeFilter(toBytes("r"), true, null, false));
       expect("[]", keys(table, new Scan().addFamily(F).setFilter(both)));
     }
+    case "append-in-time" -> expect("[g]", values(table.append(new Append(Q).setTimeRange(5, 9).addColumn(F, Q, G))));
+    case "limit-and-page" -> {
+      table.put(new Put(G).addColumn(F, Q, Q));
+      expect("[g]", keys(table, new Scan().setLimit(1).setFilter(new PageFilter(5))));
+    }
     case "flags" -> {
       var anyCase = new RegexStringComparator("Q", Pattern.CASE_INSENSITIVE);
       expect(1, table.get(get.setFilter(new ValueFilter(CompareOperator.EQUAL, anyCase))).size());

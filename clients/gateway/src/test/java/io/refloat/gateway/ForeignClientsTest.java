@@ -157,6 +157,18 @@ class ForeignClientsTest {
     request("family-range-unnamed");
   }
 
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected [g], but got [qg]")
+  void anAppendKeepsToItsRangeOfTime() throws Exception {
+    request("append-in-time");
+  }
+
+  @Test
+  @KnownBug(id = "GW6", failsWith = "expected [g], but got [g, q]")
+  void aLimitHoldsBesideALargerPage() throws Exception {
+    request("limit-and-page");
+  }
+
   private static void request(String altered) throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
       client.awaitSuccess();
