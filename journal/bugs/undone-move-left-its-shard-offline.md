@@ -1,6 +1,6 @@
 # A shard whose move was undone stayed offline
 
-Id: K34, in the coordinators' log. Status: fixed for moves, splits and merges.
+Id: K34, in the coordinators' log. Status: fixed for moves, splits, merges and purges.
 
 Found by: a reader of [the page on old disks](two-old-disks-look-like-a-shorter-log.md#a-client-that-survives). The last two cases below were leads from reading the code.
 
@@ -14,7 +14,7 @@ Found by: a reader of [the page on old disks](two-old-disks-look-like-a-shorter-
 
 **Fix.** From version 9, servers repeat their last opens and closes too, in order with their reports (`FileReports`). An open has a fingerprint of the files and edits that it began with.
 `LostAssignments` adopts it once the shard's contents have that fingerprint, which shows that the former owner has repeated everything. The loss is still listed, since other records may have gone with it.
-A new coordinator assigns nothing until every living server has shown its highest epoch, or for 1 s. If one is unknown, it assigns nothing for 10 s. A server confirms no repeated close while it owes reports of that epoch.
+A new coordinator assigns nothing until every living server has shown its highest epoch, or for 10 s. If one is unknown, it assigns nothing for 10 s. A server confirms no repeated close while it owes reports of that epoch.
 
 | option | verdict |
 |---|---|
@@ -25,10 +25,20 @@ A new coordinator assigns nothing until every living server has shown its highes
 **Tests.** In `StoreOnOldDisksTest`, `aShardWhoseMoveWasUndoneServesAgainWithEveryWrite` was seen to fail. `soDoesOneWhoseMoveWasUndoneInPart` takes the log back to one moment of the move after another, while either server is heard late. With no wait for the servers, it lost a write at two moments of twenty.
 It never reached the repeated close, which has `CommandTest.aCloseIsNotConfirmedToANewCoordinatorBeforeItsFlushIsRepeated`.
 
-**Cost.** After a takeover, the first assignment waits for one call to each server, or 1 s if one is silent. At first it waited for their heartbeats, which broke two tests of how soon shards are back when the coordinator is lost with them.
+**Cost.** After a takeover, the first assignment waits for one call to each server, and for a silent one until it is evicted, or for 10 s. At first it waited for their heartbeats, which broke two tests of how soon shards are back when the coordinator is lost with them.
 
-**Splits and merges.** A repeated open also names its table and range. `LostReshaping` works out the split or merge that would give just that id and range, and it is committed again once the parents have closed with the child's fingerprint. If the log has the operation's start, only its flush is recorded, and it goes on by itself. `anUndoneSplitOrMergeKeepsEveryWrite` was seen to fail in three cases of seven.
+**Splits and merges.** A repeated open also names its table and range. `LostReshaping` works out the split or merge that would give just that range, and it is committed again once the parents have closed with the child's fingerprint. If the log has the operation's start, only its flush is recorded, and it goes on by itself. `anUndoneSplitOrMergeKeepsEveryWrite` was seen to fail in three cases of seven.
 
-**What is left.** A lost purge is only reported, since a server cannot tell a drop from a truncation. So is a split or merge after a lost operation that made other shards, and any lost open whose new owner has died too, or has too many files for one message.
+**Several splits.** A reader of that fix suspected that a parent could reopen beside its children. It could: `severalUndoneSplitsKeepEveryWrite` lost 4 to 6 rows of 12, in four cases of eight.
+Splits whose start was in the log committed again in another order, so the children had each other's ids, and none was adopted. A table that was created just before or after took their ids too (`anUndoneSplitKeepsEveryWriteThoughATableIsCreated`).
 
-The shard also stays offline if both servers of the move pause for 1.9 s at the takeover while a table is created (`aLostEpochIsNotGivenOutAgainWhileItsServerPauses`, expected to fail). Waiting up to 10 s for every living server did not cure that, and was taken out. The cause has not been traced.
+- An open is now matched by its table, range and fingerprint. From version 10, `ShardRenumbered` then gives the shard the id that its server knows. To force the order of commits would not have helped with the new table.
+- A server whose open is still not adopted after 10 s without progress is evicted, and fenced before any shard opens over those rows (`StrayOpens`). Its writes to them are lost, and the loss is listed. While the state takes those rows to be open elsewhere, they stay offline instead.
+- A lost close is recorded, with its handover, as soon as any operation orders it again. An open is not adopted into a table that was made after the takeover. Both were found by reading, and have no test of their own.
+
+**A successor at the same address.** A server looked for a new coordinator only when a call failed. One that paused through the takeover saw none fail, so it repeated nothing, and forgot what it owed. That is why an earlier try, which only waited longer for it, had not cured `aLostEpochIsNotGivenOutAgainWhileItsServerPauses`.
+Heartbeats and reports now name the generation that they are meant for, and a later one turns them away. An answer that comes from a successor is not believed until the repeats are done, and the call is made again.
+
+**Purges.** A discard now says whether its table is being dropped. The server repeats that, and the coordinator drops the table again (`aTableWhosePurgeWasUndoneIsGoneOrServes`). All four tests were seen to fail.
+
+**What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. A shard stays offline until its server restarts if a truncation on full disks had discarded it, or if its purge was lost while another operation holds the table.

@@ -117,7 +117,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     var evictions =
         new Evictions(
             term.environment().metrics(), detector, term::nanos, RecoverServer::declareDead);
-    lost = new LostAssignments(term);
+    lost = new LostAssignments(term, evictions);
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
@@ -202,6 +202,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
       }
     }
     assignments.settle(transaction);
+    lost.recordWantedCloses(transaction);
   }
 
   @Override

@@ -106,15 +106,16 @@ class ExcessTest {
     var node = new InstantWorld();
     var term =
         new Term(new Inbox<>(1, () -> {}), node, node, new MemoryStorage(node), Timeouts.DEFAULT);
+    var evictions = new Evictions(Metrics.NONE, detector, () -> 0, RecoverServer::declareDead);
     var membership =
         new MembershipService(
             term.engine(),
             detector,
-            new Evictions(Metrics.NONE, detector, () -> 0, RecoverServer::declareDead),
+            evictions,
             new ReportedLoads(),
             new Timekeeping(
                 term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false),
-            new LostAssignments(term));
+            new LostAssignments(term, evictions));
 
     assertThat(
             IntStream.range(0, 100_000)

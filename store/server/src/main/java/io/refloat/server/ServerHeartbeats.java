@@ -95,8 +95,12 @@ final class ServerHeartbeats {
         environment.start("measure-loads", () -> loads.set(measureLoads()));
       }
       request.addAllLoads(requireNonNull(loads.getAndSet(List.of())));
+      HeartbeatRequest built = request.build();
       coordinator
-          .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
+          .callAfresh(
+              MembershipGrpc.getHeartbeatMethod(),
+              () -> built.toBuilder().setGeneration(coordinator.generation()).build(),
+              timeouts.silence())
           .thenAccept(
               reply -> {
                 witnesses.told(sentMicros, reply.getTime());

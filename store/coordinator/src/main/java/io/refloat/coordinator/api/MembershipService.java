@@ -151,6 +151,7 @@ public final class MembershipService {
 
   /** The usual answer promises nothing, and so need not wait for the log. */
   public CompletableFuture<HeartbeatReply> heartbeat(HeartbeatRequest request) {
+    requireMeant(request.getGeneration());
     if (!roomForHeartbeats.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new OverloadedException("too many heartbeats are waiting"));
@@ -181,6 +182,15 @@ public final class MembershipService {
     return usual.thenCompose(
         reply ->
             reply.map(CompletableFuture::completedFuture).orElseGet(() -> dismissIfDead(server)));
+  }
+
+  /** A server must notice a successor at the same address too, or it would repeat nothing to it. */
+  private void requireMeant(long generation) {
+    if (generation != 0 && generation < engine.generation()) {
+      throw Status.UNAVAILABLE
+          .withDescription("generation " + generation + " has been succeeded")
+          .asRuntimeException();
+    }
   }
 
   private CompletableFuture<HeartbeatReply> dismissIfDead(IncarnationId server) {
@@ -229,6 +239,7 @@ public final class MembershipService {
   }
 
   public CompletableFuture<RecordManifestReply> recordManifest(RecordManifestRequest request) {
+    requireMeant(request.getGeneration());
     ManifestReport report = ManifestReport.of(request);
     return engine.transact(
         transaction ->
@@ -236,6 +247,7 @@ public final class MembershipService {
   }
 
   public CompletableFuture<RecordFilesReply> recordFiles(RecordFilesRequest request) {
+    requireMeant(request.getGeneration());
     if (request.getSerializedSize() > MAX_REPORT_BYTES) {
       throw new IllegalArgumentException("a report has at most " + MAX_REPORT_BYTES + " bytes");
     }
@@ -250,7 +262,7 @@ public final class MembershipService {
       if (handover.isPresent()) {
         recordings.add(
             transaction -> {
-              lost.closed(transaction.state(), server, handover.get());
+              lost.closed(transaction, server, handover.get());
               return handover.get().record(transaction, server);
             });
       } else {
@@ -266,7 +278,10 @@ public final class MembershipService {
           recordings.forEach(it -> reply.addRecorded(it.test(transaction)));
           request
               .getClosedList()
-              .forEach(it -> lost.closed(transaction.state(), server, HandoverReport.of(it)));
+              .forEach(it -> lost.closed(transaction, server, HandoverReport.of(it)));
+          request
+              .getDroppedList()
+              .forEach(it -> lost.dropped(transaction, server, HandoverReport.of(it)));
           request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
           return reply.build();
         });

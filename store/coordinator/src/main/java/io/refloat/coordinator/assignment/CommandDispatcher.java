@@ -17,6 +17,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.ClusterVersion;
@@ -80,7 +81,8 @@ final class CommandDispatcher {
       boolean isNewOpen,
       boolean leavesFilesOut,
       Duration lease,
-      boolean mayHandOver) {
+      boolean mayHandOver,
+      boolean isDropped) {
     ShardCommand.Builder encode() {
       var command =
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
@@ -95,7 +97,8 @@ final class CommandDispatcher {
         case FLUSH -> command.setFlush(Flush.newBuilder().setRequest(need.flushRequest()));
         case COMPACT -> command.setCompact(Compact.newBuilder().setRequest(need.flushRequest()));
         case CLOSE -> command.setClose(Close.newBuilder().setMayHandOver(mayHandOver));
-        case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
+        case DISCARD ->
+            command.setClose(Close.newBuilder().setDiscard(true).setWithTable(isDropped));
       };
     }
   }
@@ -216,7 +219,8 @@ final class CommandDispatcher {
         isNewOpen,
         command.leavesFilesOut(ClusterVersion.V9.isAfter(state.version().active())),
         isNewOpen ? leases.remaining(shard) : Duration.ZERO,
-        handovers.isAllowed(state, shard));
+        handovers.isAllowed(state, shard),
+        state.table(shard.table()).stage() == TableState.Stage.DROPPING);
   }
 
   /** All but the commands themselves. */

@@ -18,6 +18,7 @@ public enum DeathCause {
   CANNOT_CLOSE("could not close a shard"),
   LOSES_LARGE_PACKETS("its link loses large packets"),
   NOT_JOINED("never finished joining"),
+  UNRECORDED_SHARD("has a shard whose assignment was lost"),
   STARVED("gets too little processor time");
 
   /** As the procedure log records it, and as an operator reads it. */

@@ -89,6 +89,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 45 -> new ClusterChange.TableRemoved(in.table());
       case 60 -> new ClusterChange.ShardWanted(in.shardId(), in.goal());
       case 69 -> new ClusterChange.LastEpochSet(in.number());
+      case 70 -> new ClusterChange.ShardRenumbered(in.shardId(), in.shardId());
       case 61 -> new ClusterChange.ShardsAssigned(in.server(), in.list(StateDecoder::shardId));
       case 62 ->
           new ClusterChange.ShardsAdvanced(in.choice(ADVANCES), in.list(StateDecoder::shardId));
@@ -195,6 +196,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
           out.number(61).server(server).list(shards, StateEncoder::shardId);
       case ClusterChange.ShardsAdvanced(var advance, var shards) ->
           out.number(62).choice(advance, ADVANCES).list(shards, StateEncoder::shardId);
+      case ClusterChange.ShardRenumbered(var shard, var id) ->
+          out.number(70).shardId(shard).shardId(id);
       case ClusterChange.LastEpochSet(long epoch) -> out.number(69).number(epoch);
       case ClusterChange.ShardHandedOver(var shard, var edits) ->
           out.number(68)

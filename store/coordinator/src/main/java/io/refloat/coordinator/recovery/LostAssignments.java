@@ -5,6 +5,8 @@ import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.Evictions;
+import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
@@ -39,10 +41,11 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>An open is adopted once the shard's contents are just what it began with. Its former owner had
  * then closed it, and has nothing more to report. A split or merge that made the shard is repeated
- * first.
+ * first. Shards are matched by range, since ids are given out anew, perhaps in another order.
  */
 public final class LostAssignments {
   private final Term term;
+  private final StrayOpens strays;
   private final Set<IncarnationId> unheard = new HashSet<>();
   private final CompletableFuture<Boolean> rollCall = new CompletableFuture<>();
 
@@ -56,13 +59,15 @@ public final class LostAssignments {
   private final Set<Long> inheritedFlushes = new HashSet<>();
 
   private long beganNanos;
-  private long lossFoundNanos;
+  private long progressNanos;
+  private long lastInheritedTable;
   private boolean isMending;
 
   /** The last epoch that was given out by a record which is in the log. */
   private long givenThrough;
 
-  public LostAssignments(Term term) {
+  public LostAssignments(Term term, Evictions evictions) {
+    this.strays = new StrayOpens(term, evictions);
     this.term = term;
   }
 
@@ -70,6 +75,7 @@ public final class LostAssignments {
   public void begin(Transaction<ClusterState, ClusterChange, Effect> transaction) {
     ClusterState state = transaction.state();
     beganNanos = term.nanos();
+    lastInheritedTable = state.counters().table();
     for (ShardId id : state.unsettled()) {
       if (state.shard(id).goal() instanceof TargetState.Flush(long request)) {
         inheritedFlushes.add(request);
@@ -104,7 +110,7 @@ public final class LostAssignments {
 
   /** Whether no shard may be assigned, since it or its epoch may be in use. */
   public boolean holdsBack() {
-    return !rollCall.isDone() || isMending;
+    return !rollCall.isDone() || isMending || strays.areBeingFenced();
   }
 
   public void heard(
@@ -118,14 +124,53 @@ public final class LostAssignments {
   }
 
   /** Takes in a close, with no edits unless they were handed over. */
-  public void closed(ClusterState state, IncarnationId server, HandoverReport close) {
-    if (isActiveIn(state)
-        && stillOpen(state, close).filter(it -> it.server().equals(server)).isPresent()) {
-      beginMending(state);
-      // The word that it has closed follows its handover.
-      lostCloses.merge(
-          close.shard(), close, (old, next) -> old.epoch().equals(next.epoch()) ? old : next);
+  public void closed(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      HandoverReport close) {
+    ClusterState state = transaction.state();
+    ShardState shard = stillOpen(state, close).orElse(null);
+    if (!isActiveIn(state) || shard == null || !shard.server().equals(server)) {
+      return;
     }
+    beginMending(state);
+    // The word that it has closed follows its handover.
+    lostCloses.merge(
+        close.shard(), close, (old, next) -> old.epoch().equals(next.epoch()) ? old : next);
+    if (shard.phase() == Phase.OPENING) {
+      // It has served, and the operation that waits for that must let go of its locks.
+      transaction.change(new ClusterChange.ShardsAdvanced(Advance.OPENED, List.of(shard.id())));
+    }
+  }
+
+  /**
+   * Records each lost close that is ordered again. Its server would confirm it without its edits.
+   */
+  public void recordWantedCloses(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
+    for (HandoverReport close : List.copyOf(lostCloses.values())) {
+      if (stillOpen(state, close).isEmpty()) {
+        state
+            .findShard(close.shard())
+            .filter(it -> it.epoch().equals(close.epoch()))
+            .ifPresent(it -> close(transaction, it));
+        lostCloses.remove(close.shard());
+      }
+    }
+  }
+
+  /** Drops a table again if the server has discarded a shard of it for a drop that is lost. */
+  public void dropped(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      HandoverReport close) {
+    ClusterState state = transaction.state();
+    stillOpen(state, close)
+        .filter(shard -> shard.server().equals(server))
+        .map(shard -> new DropTable(state.table(shard.table()).name()))
+        // Behind other operations, the name might come to be another table's.
+        .filter(drop -> transaction.areFree(drop.locks(state)))
+        .ifPresent(drop -> transaction.runNow(transaction.submit(drop)));
   }
 
   /** False if the server is to tell of it again, before it reports anything of that epoch. */
@@ -133,51 +178,76 @@ public final class LostAssignments {
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       IncarnationId server,
       OpenedEpoch open) {
-    ClusterState state = transaction.state();
     noteIfLost(transaction, open.getEpoch());
     if (!isMending || lostEpochs.getOrDefault(open.getEpoch(), true)) {
       return true;
     }
-    var id = new ShardId(open.getShardId());
-    if (state.findShard(id).isEmpty()) {
-      LostReshaping.behind(open, state).ifPresent(it -> repeat(transaction, it, open));
-    }
-    ShardState shard = state.findShard(id).orElse(null);
-    if (shard == null
-        || shard.phase() == Phase.RECOVERING
-        || state
-            .servers()
-            .find(server)
-            .filter(it -> it.stage() == ServerState.Stage.LIVE)
-            .isEmpty()) {
-      return false;
-    }
-    // If a later one was adopted first, this one had changed nothing.
-    if (shard.epoch().value() < open.getEpoch()) {
-      if (sourcesOf(onceClosed(shard)) != open.getSources()) {
+    strays.add(server, open);
+    // A table whose creation is lost stays so, and its id may be another's by now.
+    if (open.getTableId() <= lastInheritedTable) {
+      if (!adopt(transaction, server, open)) {
         return false;
       }
-      close(transaction, shard);
-      long last = Math.max(state.counters().epoch(), open.getEpoch());
-      transaction.change(new ClusterChange.LastEpochSet(open.getEpoch() - 1));
-      transaction.change(new ClusterChange.ShardsAssigned(server, List.of(shard.id())));
-      transaction.change(new ClusterChange.LastEpochSet(last));
+      strays.remove(open);
     }
     lostEpochs.put(open.getEpoch(), true);
+    progressNanos = term.nanos();
+    return true;
+  }
+
+  private boolean adopt(
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      IncarnationId server,
+      OpenedEpoch open) {
+    ClusterState state = transaction.state();
+    List<ShardState> shards = LostReshaping.shardsUnder(open, state);
+    // If later ones were adopted first, this one had changed nothing.
+    if (!shards.isEmpty()
+        && shards.stream().allMatch(it -> it.epoch().value() >= open.getEpoch())) {
+      return true;
+    }
+    LostReshaping.behind(open, state).ifPresent(it -> repeat(transaction, it, open));
+    ShardState shard = LostReshaping.shardsUnder(open, state).stream().findFirst().orElse(null);
+    if (shard == null
+        || shard.phase() == Phase.RECOVERING
+        || state.servers().find(server).filter(it -> it.stage() == ServerState.Stage.LIVE).isEmpty()
+        || sourcesOf(onceClosed(shard)) != open.getSources()) {
+      return false;
+    }
+    var id = new ShardId(open.getShardId());
+    if (!shard.id().equals(id)) {
+      if (ClusterVersion.V10.isAfter(state.version().active())
+          || !shard.isNew()
+          || !state.findShard(id).map(ShardState::isNew).orElse(true)) {
+        return false;
+      }
+      transaction.change(new ClusterChange.ShardRenumbered(shard.id(), id));
+    }
+    close(transaction, shard);
+    long last = Math.max(state.counters().epoch(), open.getEpoch());
+    transaction.change(new ClusterChange.LastEpochSet(open.getEpoch() - 1));
+    transaction.change(new ClusterChange.ShardsAssigned(server, List.of(id)));
+    transaction.change(new ClusterChange.LastEpochSet(last));
     return true;
   }
 
   public void tick(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    ClusterState state = transaction.state();
-    endRollCallIfDue(state);
-    if (!isMending || !hasPassed(term.timeouts().giveUp(), lossFoundNanos)) {
-      return;
+    endRollCallIfDue(transaction.state());
+    if (isMending && hasPassed(term.timeouts().giveUp(), progressNanos)) {
+      endMending(transaction);
     }
+    if (!isMending) {
+      strays.evictRivals(transaction);
+    }
+  }
+
+  private void endMending(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    ClusterState state = transaction.state();
     isMending = false;
-    if (lostEpochs.containsValue(false)) {
-      long last = Math.max(state.counters().epoch(), lostEpochs.lastKey());
-      transaction.change(new ClusterChange.LastEpochSet(last));
-    } else if (unheard.isEmpty()) {
+    if (!lostEpochs.isEmpty() && lostEpochs.lastKey() > state.counters().epoch()) {
+      transaction.change(new ClusterChange.LastEpochSet(lostEpochs.lastKey()));
+    }
+    if (!lostEpochs.containsValue(false) && unheard.isEmpty()) {
       lostCloses
           .values()
           .forEach(it -> stillOpen(state, it).ifPresent(shard -> close(transaction, shard)));
@@ -197,7 +267,7 @@ public final class LostAssignments {
   private void beginMending(ClusterState state) {
     if (!isMending) {
       isMending = true;
-      lossFoundNanos = term.nanos();
+      progressNanos = term.nanos();
       givenThrough = state.counters().epoch();
     }
   }
@@ -207,7 +277,7 @@ public final class LostAssignments {
     if (!rollCall.isDone()
         && (!isActiveIn(state)
             || unheard.stream().noneMatch(state.servers()::isLiving)
-            || hasPassed(term.timeouts().late(), beganNanos))) {
+            || hasPassed(term.timeouts().giveUp(), beganNanos))) {
       rollCall.complete(true);
     }
   }
@@ -231,10 +301,13 @@ public final class LostAssignments {
     // If the log has the operation's start, it goes on by itself. But no closed shard can flush.
     for (ShardState parent : lost.parents()) {
       if (parent.goal() instanceof TargetState.Flush(long request)
-          && inheritedFlushes.contains(request)
           && transaction
               .procedure(new ProcedureId(request))
               .filter(it -> it.kind().equals(lost.operation().kind()))
+              .filter(
+                  it ->
+                      inheritedFlushes.contains(request)
+                          || it.description().equals(lost.operation().description()))
               .isPresent()) {
         transaction.change(new ClusterChange.ShardsAdvanced(Advance.FLUSHED, List.of(parent.id())));
         close(transaction, parent);

@@ -8,35 +8,35 @@ import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
-import io.refloat.coordinator.state.TableState;
 import io.refloat.protocol.control.OpenedEpoch;
 import java.util.List;
 import java.util.Optional;
 
 /** A split or merge whose record the procedure log may have lost, and its commit. */
 record LostReshaping(Operation operation, List<ShardState> parents, ClusterChange commit) {
-  /** The one that would make a shard of just that id and range if it were committed now. */
-  static Optional<LostReshaping> behind(OpenedEpoch child, ClusterState state) {
+  /** The shards that now have the rows of an open. A server of version 9 names only its id. */
+  static List<ShardState> shardsUnder(OpenedEpoch open, ClusterState state) {
+    if (open.getTableId() == 0) {
+      return state.findShard(new ShardId(open.getShardId())).stream().toList();
+    }
     return state.tables().stream()
-        .filter(it -> it.id().value() == child.getTableId())
-        .findAny()
-        .flatMap(table -> behind(child, table, state));
+        .filter(it -> it.id().value() == open.getTableId())
+        .flatMap(table -> state.shardsIn(table, StateWire.range(open.getRange())))
+        .toList();
   }
 
-  private static Optional<LostReshaping> behind(
-      OpenedEpoch child, TableState table, ClusterState state) {
-    String name = table.schema().name();
-    RowKeyRange range = StateWire.range(child.getRange());
-    List<ShardState> parents = state.shardsIn(table, range).toList();
-    if (parents.isEmpty()) {
+  /** The one that would make a shard of just that range if it were committed now. */
+  static Optional<LostReshaping> behind(OpenedEpoch child, ClusterState state) {
+    List<ShardState> parents = shardsUnder(child, state);
+    if (child.getTableId() == 0 || parents.isEmpty()) {
       return Optional.empty();
     }
+    String name = state.table(parents.getFirst().table()).name();
+    RowKeyRange range = StateWire.range(child.getRange());
     boolean sharesStart = range.start().equals(parents.getFirst().range().start());
     boolean sharesEnd = range.end().equals(parents.getLast().range().end());
-    if (child.getShardId() != state.counters().shard() + (sharesStart ? 1 : 2)) {
-      return Optional.empty();
-    }
     if (parents.size() == 1 && sharesStart != sharesEnd) {
       RowKey key = sharesStart ? range.end() : range.start();
       var split = new ClusterChange.ShardSplit(parents.getFirst().id(), key);

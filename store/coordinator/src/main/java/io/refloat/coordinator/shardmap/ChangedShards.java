@@ -29,6 +29,7 @@ final class ChangedShards {
   private final long since;
   private final long version;
   private final IdCounters counters;
+  private final boolean idsHold;
   private final List<ShardState> shards = new ArrayList<>();
   private final Map<IncarnationId, ServerState> servers = new HashMap<>();
 
@@ -37,6 +38,7 @@ final class ChangedShards {
     this.since = since;
     this.version = table.mapVersion();
     this.counters = state.counters();
+    this.idsHold = !table.isRenumberedSince(since);
   }
 
   static ChangedShards since(long version, ClusterState state, TableState table) {
@@ -90,7 +92,7 @@ final class ChangedShards {
   ShardMapDelta pack(long lastKnownShard) {
     var known = new ArrayList<MapEntry>();
     var added = new ArrayList<MapEntry>();
-    entries().forEach(it -> (it.id() <= lastKnownShard ? known : added).add(it));
+    entries().forEach(it -> (idsHold && it.id() <= lastKnownShard ? known : added).add(it));
     // Each heir's shards then come together, and their epochs count up.
     known.sort(Comparator.comparingLong(MapEntry::epoch));
     added.sort(MapEntry.BY_KEY);

@@ -173,6 +173,11 @@ public sealed interface ClusterChange {
   /** The next epoch follows this one. For those that were given out by records which are lost. */
   record LastEpochSet(long epoch) implements OfShards {}
 
+  /**
+   * Gives a new shard the id that lost records gave it. Another new one with that id gets the next.
+   */
+  record ShardRenumbered(ShardId shard, ShardId id) implements OfShards {}
+
   /** Replaces a shard at rest by two, which refer to all of its contents. */
   record ShardSplit(ShardId parent, RowKey key) implements OfShards {}
 

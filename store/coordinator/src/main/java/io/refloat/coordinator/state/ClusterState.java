@@ -346,6 +346,10 @@ public final class ClusterState {
     return new ShardId(++lastShard);
   }
 
+  void skipShardsThrough(ShardId id) {
+    lastShard = Math.max(lastShard, id.value());
+  }
+
   void setLastEpoch(long epoch) {
     lastEpoch = epoch;
   }

@@ -24,6 +24,7 @@ record ShardChanges(ClusterState state) {
           ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
       case ClusterChange.ShardHandedOver(var id, var edits) -> handOver(state.shard(id), edits);
       case ClusterChange.LastEpochSet(long epoch) -> state.setLastEpoch(epoch);
+      case ClusterChange.ShardRenumbered(var shard, var id) -> renumber(atRest(shard), id);
       case ShardSplit(var parent, var key) -> split(atRest(parent), key);
       case ShardsMerged(var lower, var upper) -> merge(atRest(lower), atRest(upper));
       case ClusterChange.FileMoved(var id, var path, var locator) -> {
@@ -71,6 +72,16 @@ record ShardChanges(ClusterState state) {
     IncarnationId log = state.nextIncarnation();
     state.keep(new FencedWalState(log, List.of(InlineSpans.of(edits.toByteArray()))), 1);
     state.update(shard.withEditsIn(log, edits.size()).with(shard.assignment().closed()));
+  }
+
+  private void renumber(ShardState shard, ShardId id) {
+    state.skipShardsThrough(id);
+    if (state.findShard(id).isPresent()) {
+      renumber(atRest(id), state.nextShardId());
+    }
+    var same = ShardState.closed(id, shard.table(), shard.range(), shard.contents(), shard.goal());
+    replace(List.of(shard), List.of(same));
+    state.table(shard.table()).markRenumbered();
   }
 
   private void split(ShardState parent, RowKey key) {

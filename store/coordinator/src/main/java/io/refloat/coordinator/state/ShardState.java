@@ -44,6 +44,11 @@ public record ShardState(
     return phase() == Phase.OPEN && goal instanceof TargetState.Open;
   }
 
+  /** Whether it has never been given to a server. */
+  public boolean isNew() {
+    return assignment.equals(Assignment.NEW);
+  }
+
   /** Whether it should serve, and does not. */
   public boolean isMissed() {
     return goal.isServing() && phase() != Phase.OPEN;

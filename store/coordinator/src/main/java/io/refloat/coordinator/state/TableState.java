@@ -43,6 +43,7 @@ public final class TableState {
   private long spreadVersion;
   private Stage stage;
   private long mapVersion;
+  private long renumberedAt;
   private int openShards;
   private int shardsAtRest;
   private long weight;
@@ -193,6 +194,15 @@ public final class TableState {
     weight += weightOf(shard.range().start());
     count(shard, 1);
     files.count(shard, 1);
+  }
+
+  /** Whether an id may have passed to another range. Not durable, as a term's feeds are not. */
+  public boolean isRenumberedSince(long version) {
+    return renumberedAt > version;
+  }
+
+  void markRenumbered() {
+    renumberedAt = mapVersion();
   }
 
   void markNewest(ShardId shard) {

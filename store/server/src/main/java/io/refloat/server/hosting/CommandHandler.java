@@ -141,7 +141,9 @@ public final class CommandHandler {
             case FLUSH -> flush(command);
             case COMPACT -> compact(command);
             case CLOSE ->
-                command.getClose().getDiscard() ? discard(command) : close(command, generation);
+                command.getClose().getDiscard()
+                    ? discard(command, generation)
+                    : close(command, generation);
             case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
           });
     }
@@ -249,13 +251,16 @@ public final class CommandHandler {
         });
   }
 
-  private CompletableFuture<CommandOutcome> discard(ShardCommand command) {
+  private CompletableFuture<CommandOutcome> discard(ShardCommand command, long generation) {
     closedEpochs.add(command.getEpoch());
     HostedShard shard = addressedBy(command);
     if (shard != null) {
       discardedEpochs.add(command.getEpoch());
       shard.abandon("the shard has been discarded");
       shards.remove(shard);
+      if (command.getClose().getWithTable()) {
+        host.reports().closed(command, generation);
+      }
     }
     return completedFuture(CommandOutcome.DONE);
   }

@@ -1,6 +1,5 @@
 package io.refloat.server.hosting;
 
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
@@ -87,7 +86,13 @@ public final class FileReports {
 
   /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
   public boolean record(RecordManifestRequest manifest) throws InterruptedException {
-    return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest, List.of())
+    return sendUntilAnswered(
+            timeout ->
+                coordinator.callAfresh(
+                    MembershipGrpc.getRecordManifestMethod(),
+                    () -> manifest.toBuilder().setGeneration(coordinator.generation()).build(),
+                    timeout),
+            List.of())
         .getRecorded();
   }
 
@@ -125,12 +130,15 @@ public final class FileReports {
     return request;
   }
 
-  /** The same for a close, once all of its epoch's edits are recorded. */
+  /**
+   * The same for a close, once all of its epoch's edits are recorded, or dropped with its table.
+   */
   void closed(ShardCommand close, long generation) {
     if (mayRepeatCommands.getAsBoolean()) {
       var closed =
           ClosedEpoch.newBuilder().setShardId(close.getShardId()).setEpoch(close.getEpoch());
-      keep(new Repeat.Close(closed.build()), List.of(), generation);
+      keep(
+          new Repeat.Close(closed.build(), close.getClose().getWithTable()), List.of(), generation);
     }
   }
 
@@ -142,9 +150,10 @@ public final class FileReports {
 
   private CompletableFuture<RecordFilesReply> record(
       RecordFilesRequest.Builder request, Duration timeout) {
-    return coordinator.call(
+    RecordFilesRequest built = request.setIncarnation(incarnation).build();
+    return coordinator.callAfresh(
         MembershipGrpc.getRecordFilesMethod(),
-        request.setIncarnation(incarnation).build(),
+        () -> built.toBuilder().setGeneration(coordinator.generation()).build(),
         timeout);
   }
 
@@ -191,27 +200,23 @@ public final class FileReports {
   }
 
   private RecordFilesReply send(List<Report> batch) throws InterruptedException {
-    RecordFilesRequest request =
-        RecordFilesRequest.newBuilder()
-            .setIncarnation(incarnation)
-            .addAllChanges(batch.stream().map(Report::change).toList())
-            .build();
+    List<FileChange> changes = batch.stream().map(Report::change).toList();
     return sendUntilAnswered(
-        MembershipGrpc.getRecordFilesMethod(),
-        request,
-        batch.stream().map(it -> it.change().getEpoch()).toList());
+        timeout -> record(RecordFilesRequest.newBuilder().addAllChanges(changes), timeout),
+        changes.stream().map(FileChange::getEpoch).toList());
   }
 
-  private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request, List<Long> epochs)
+  private <R> R sendUntilAnswered(Function<Duration, CompletableFuture<R>> call, List<Long> epochs)
       throws InterruptedException {
-    Function<Duration, CompletableFuture<R>> call =
-        timeout -> coordinator.call(method, request, timeout);
     while (true) {
       long generation = repeatToSuccessor();
       try {
         R reply = callUntilAnswered(call);
-        keep(new Repeat.Call<>(call), epochs, generation);
-        return reply;
+        // A successor's answer counts only once it has heard what came before.
+        if (generation == coordinator.generation()) {
+          keep(new Repeat.Call<>(call), epochs, generation);
+          return reply;
+        }
       } catch (ExecutionException e) {
         if (generation == coordinator.generation()) {
           // It would block every later report, and so in the end every write. The log has it all.
@@ -231,8 +236,12 @@ public final class FileReports {
       var closes = RecordFilesRequest.newBuilder();
       while (sent.size() < CHANGES_PER_CALL
           && !owed.isEmpty()
-          && owed.element().repeat() instanceof Repeat.Close(var close)) {
-        closes.addClosed(close);
+          && owed.element().repeat() instanceof Repeat.Close(var close, boolean dropped)) {
+        if (dropped) {
+          closes.addDropped(close);
+        } else {
+          closes.addClosed(close);
+        }
         sent.add(owed.remove());
       }
       Repeat.Call<?> call = new Repeat.Call<>(timeout -> record(closes, timeout));
@@ -275,7 +284,7 @@ public final class FileReports {
   private sealed interface Repeat {
     record Call<R>(Function<Duration, CompletableFuture<R>> make) implements Repeat {}
 
-    record Close(ClosedEpoch close) implements Repeat {}
+    record Close(ClosedEpoch close, boolean dropped) implements Repeat {}
   }
 
   private record Report(FileChange change, Consumer<Boolean> answer) {}

@@ -291,8 +291,101 @@ class StoreOnOldDisksTest {
         });
   }
 
+  /** The splits are of one shard and its children, or of three shards on different servers. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, -1",
+    "false, 4",
+    "false, 12",
+    "false, 24",
+    "true, -1",
+    "true, 2",
+    "true, 6",
+    "true, 12"
+  })
+  void severalUndoneSplitsKeepEveryWrite(boolean apart, int millis) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          List<ByteString> keys = apart ? List.of(key("h"), key("p")) : List.of();
+          client.admin().run(OperationRequest.createTable("u", List.of(Family.named("f")), keys));
+          List<String> rows = List.of("a", "e", "i", "n", "q", "z");
+          rows.forEach(row -> client.table("u").write(RowChange.of(row).put("f", "q", "x")));
+          simulation.driver().sleep(SECOND.multipliedBy(3));
+          holdLengthsBack(store);
+          var splits = new ArrayList<CompletableFuture<?>>();
+          Runnable begin =
+              () -> {
+                for (String at : List.of("t", "m", "d")) {
+                  var split = OperationRequest.splitShard("u", key(at));
+                  var done = new CompletableFuture<Boolean>();
+                  splits.add(done);
+                  simulation
+                      .driver()
+                      .start(
+                          "split",
+                          () -> {
+                            client.admin().run(split);
+                            done.complete(true);
+                          });
+                }
+              };
+          if (millis >= 0) {
+            begin.run();
+            simulation.driver().sleep(Duration.ofMillis(millis));
+          }
+          loseTheRecordsOf(
+              () -> {
+                if (millis < 0) {
+                  begin.run();
+                }
+                splits.forEach(CompletableFuture::join);
+                rows.forEach(
+                    it -> client.table("u").write(RowChange.of(it + 2).put("f", "q", "x")));
+              },
+              simulation,
+              store,
+              client);
+
+          assertServedForGood(store, "u", 12);
+        });
+  }
+
+  /** The other table's shard has taken an id, in the lost records or just after them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUndoneSplitKeepsEveryWriteThoughATableIsCreated(boolean before) {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          var create = OperationRequest.createTable("u", List.of(Family.named("f")), List.of());
+          loseTheRecordsOf(
+              () -> {
+                if (before) {
+                  client.admin().run(create);
+                }
+                client.admin().run(OperationRequest.splitShard("t", key("m")));
+                client.table("t").write(RowChange.of("a").put("f", "q", "x"));
+                client.table("t").write(RowChange.of("z").put("f", "q", "x"));
+                if (!before) {
+                  simulation.driver().start("create", () -> other.admin().submit(create));
+                }
+              },
+              simulation,
+              store,
+              client);
+
+          assertServedForGood(store, "t", 3);
+          if (before) {
+            other.admin().run(create);
+          }
+          assertThat(other.table("u").scan(Scan.all())).isEmpty();
+        });
+  }
+
+  /** No call of theirs fails, since the next coordinator is at the same address when they wake. */
   @Test
-  @KnownBug(id = "K34", failsWith = "the shard is not served here")
   void aLostEpochIsNotGivenOutAgainWhileItsServerPauses() {
     withATable(
         1,
@@ -324,6 +417,26 @@ class StoreOnOldDisksTest {
 
   @Test
   @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void anUndoneMoveKeepsEveryWriteThoughItsNewOwnerDiesToo() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          String next = ownerOfTheShard(client).equals("server-1") ? "server-2" : "server-1";
+          loseTheRecordsOf(
+              () -> {
+                client.admin().run(OperationRequest.moveShard("t", key("a"), next));
+                client.table("t").write(RowChange.of("after").put("f", "q", "x"));
+                store.host(next).process().pause(); // for good
+              },
+              simulation,
+              store,
+              client);
+
+          assertThat(store.connect(ClientOptions.DEFAULT).table("t").scan(Scan.all())).hasSize(2);
+        });
+  }
+
+  @Test
   void aTableWhosePurgeWasUndoneIsGoneOrServes() {
     withATable(
         1,
@@ -386,6 +499,20 @@ class StoreOnOldDisksTest {
           restartCoordinators(store);
           assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("old")).isPresent();
         });
+  }
+
+  private static void assertServedForGood(StoreOnFileService store, String table, int rows)
+      throws IOException {
+    RefloatClient client = store.connect(ClientOptions.DEFAULT);
+    assertThat(client.table(table).scan(Scan.all())).hasSize(rows);
+    var owner = Objects.requireNonNull(client.admin().shards(table).getFirst().server());
+    store.host(owner.getName()).kill();
+    restartCoordinators(store);
+    assertThat(client.table(table).scan(Scan.all())).hasSize(rows);
+  }
+
+  private static ByteString key(String text) {
+    return ByteString.copyFromUtf8(text);
   }
 
   static void restartCoordinators(StoreOnFileService store) throws IOException {
