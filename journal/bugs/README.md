@@ -13,7 +13,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
-| N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | open |
+| N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | fixed |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
@@ -48,7 +48,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
 |  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
 |  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
-| N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | open |
+| N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | fixed in part |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | N52 | [Ten thousand queued operations drain slowly on few cores](queued-operations-drain-slowly.md) | open |
@@ -332,7 +332,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
 | PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
 | PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |
-| CH1 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed |
+| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed |
 | OT1 | [The printed undo of a drop returned a later table of that name](printed-undo-returned-a-namesake.md) | fixed |
 | OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |
 | RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |

@@ -1,10 +1,10 @@
 # A drop waits a day for a log that is lost
 
-Id: CH1. Status: fixed.
+Ids: CH1, OT14. Status: fixed.
 
 Found by: a review of the checks at cluster version 9, which asked why the three small tests of `LostLogTest` ran for over five minutes.
 
-**How it shows.** A dead server's log is missing, or has lost its end. A plain drop of its table commits, and then stays at "close each shard and keep its files". The name stays taken. Nothing is lost.
+**How it shows.** A dead server's log is missing. A plain drop of its table commits, and then stays at "close each shard and keep its files". The name stays taken. Nothing is lost.
 
 **Cause.** The snapshot for undo must have every acknowledged write, so the drop waits for the log. It goes on only when that snapshot expires, after a day. The test set no limit on the drop, so it waited through a day of virtual time.
 
@@ -13,6 +13,10 @@ Found by: a review of the checks at cluster version 9, which asked why the three
 To give the undo up would make a drop final that did not ask to be, though the log may yet return. To free the name without the fence would let a server that is only cut off go on taking writes for a dropped table.
 
 A log that is lost after the commit still holds the drop until it is given up or the undo goes, as it holds any shard that needs it.
+
+A log that has lost only its end never held a drop up, though this page once said so. It can be fenced, and the undo keeps it as it is. The test had skipped a day without looking, and now has a case that does not.
+
+**A lost flush note (OT14).** An independent test of the operator's tools at `99824313` found that the drop still hung if the log's flush note was lost. The shortcut below looked only for the log's own name. Now any lost name calls for the survey. The second case of `AbandonDamagedLogTest.aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp` was seen to fail.
 
 **Tests.** `LostLogTest.aPlainDropOfSuchATableDoesNotWaitADay` was seen to fail. `aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo` has the later loss.
 

@@ -33,3 +33,9 @@ A move away from a slow copy waits for one more round of syncs, and each move ma
 
 With four file nodes, a log goes on with three while the fourth and the catalog are away. If two of the three then stay down and the third has an old disk, all that is in reach looks as if the spare had never been entered.
 So either such a log must stop with the catalog, or its fence must wait. It waits, as the marked test `soItIsIfTheyAreHalfOfAllFileNodes` shows.
+
+## Two racks that stay down
+
+A fence needs every keeper, and a keeper in the rack of a copy is down with it. From six racks on, no keeper is now in such a rack, unless there are three zones. On six that leaves three keepers in place of four. `UnusedSparesTest.noKeeperOfASpareIsLostWithTheRacksOfItsCopies` was seen to fail for six racks, and passed for seven.
+
+On four or five racks the same choice remains as with four nodes. A writer that has lost a rack and the catalog has at most one rack beside its copies', so a durable note must lie partly in theirs. To do without those keepers in a fence is [the rule that lost rows](keeper-on-an-empty-disk-denied-a-spare.md).

@@ -30,3 +30,8 @@ To ask for a durable note alone would let a writer go on with the catalog and tw
 ## Cost
 
 If a keeper is away as well as two of the spare's nodes, the fence waits, as it did at `67bf8071`. A writer whose live keepers are one node, or all in one rack, needs the catalog to enter the spare. On five file nodes, that is so whenever it leaves a dead node.
+
+## Why such a writer waits (ST10)
+
+Take three file nodes, and let a writer go on with A and B while C and the catalog are away. Then the power fails, A stays down, and B comes back old. B, C and the catalog are now just as after a plain power cut with A down, in which the spare was never entered.
+So the fence must either cut acknowledged entries off, or wait for A after every such power cut. The writer's wait takes two faults and loses nothing, so it is the least of the three. The same holds wherever the note would rest on one disk.

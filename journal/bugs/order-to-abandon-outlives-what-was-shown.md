@@ -39,4 +39,7 @@ Now there is a counter for each copy. `SalvageTest.anOrderForAnotherFileGivesUpN
 
 After the copy of a sorted file, storage is asked again what is left. If there is more, the open fails and is repeated. That costs a second search of the copies. `ReturningDiskTest` was seen to fail without it.
 
-For a log or a file of runs, a disk that returns meanwhile is still too late. A log's remains are recorded at once, and those of runs are looked up once for many shards. A node that nobody can reach cannot be told from one that is gone.
+The salvage of a log or of runs notes which nodes are silent before it looks (`SharedStorage.silentNodes`). If one of them is back when the log's remains are about to be recorded, or when a shard has copied its runs, it begins again.
+That costs two calls to the catalog for each log or shard. To search the copies again, as for a sorted file, would have made each of thousands of shards wait for a dead node's timeout. Both cases of `AbandonLostTest.nothingIsGivenUpOnADiskThatReturnsDuringTheSalvage`, on storage in memory, were seen to fail without it.
+
+A disk that returns after that last look is too late. Some look must be the last, and until the catalog hears a node, it cannot be told from one that is gone.

@@ -16,8 +16,14 @@ In tests of `SalvagedCells`, a sound block whose only value was the bytes 1, 0 a
 
 In a sorted file, a block is no index if its last entry points to sound bytes that are no block. And blocks no longer count for running into the end of the file, but only into a gap. That costs one read for each index.
 
+An index in a file of runs counts from the start of its run, which a gap can hide. So two more rules need no start. The index of a section must follow a block of the length that its last entry gives. And any index must name the length of some block of its run, if all of those are left.
+To take the end of the last footer for the start was weighed and dropped: one wrong guess would make cells of a true index.
+
 ## What is left
 
-An index in a file of runs counts from the start of its run, which a gap can hide. An entry may point into the gap. A crafted value between two gaps, or one with a footer in a file of runs, is still believed. A full cure is a new format, with each block's kind and place under its checksum, which would not help the files that exist.
+A lookalike is still dropped if what could refute it is in a gap. A value that holds blocks is still believed between two gaps, or with a footer in a file of runs.
 
-Tests: `SalvagedCellsTest.valuesThatLookLikeTheEntriesOfAnIndexAreKept` and `aValueThatHoldsABlockAndTheStartOfAnEndlessOneIsNotTakenForCells`, seen to fail without the fix. `soAreThoseInAFileOfRuns` is marked as a known bug.
+No reader can cure that for the files that exist. The bytes that are left between two gaps can be the very same whether they were a block or lay inside a value, and the same goes for an index whose block is lost.
+A new format could, with each block's kind under its checksum, and a secret of the file's that is kept outside it. That was not built.
+
+Tests: `SalvagedCellsTest.valuesThatLookLikeTheEntriesOfAnIndexAreKept`, the three that follow it and `aValueThatHoldsABlockAndTheStartOfAnEndlessOneIsNotTakenForCells` were seen to fail without the fix. `aValueThatHoldsARunIsNotTakenForCells` is marked as a known bug.

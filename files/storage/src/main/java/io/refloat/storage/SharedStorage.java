@@ -128,6 +128,18 @@ public interface SharedStorage extends AutoCloseable {
   default void acceptLoss(Set<StoragePath> paths) {}
 
   /**
+   * The nodes that are no longer waited for. Whoever salvages asks first, and begins again if one
+   * of them {@linkplain #hasAnyReturned has returned} before the result is recorded.
+   */
+  default Set<String> silentNodes() {
+    return Set.of();
+  }
+
+  default boolean hasAnyReturned(Set<String> silent) {
+    return !silent.isEmpty() && !silentNodes().containsAll(silent);
+  }
+
+  /**
    * Fences a {@linkplain #listLost lost} log as well as can be, and returns all of it that live
    * disks still have, which may include trimmed entries. Acknowledged entries may be missing, at
    * the end or between two spans, and are then gone for good. So only an operator may ask for this,

@@ -60,6 +60,7 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
     var written = new ArrayList<SortedFile>();
     inheritance
         .lostRuns()
+        .remains()
         .forEach(
             (path, remains) -> {
               var sound =
@@ -79,6 +80,11 @@ record Salvage(SharedStorage storage, ShardHost host, FileMaker files, BooleanSu
                         _ -> cursors, CompactionScope.SCATTERED, Spills.NO_CHECKPOINT, cancelled));
               }
             });
+    if (storage.hasAnyReturned(inheritance.lostRuns().silentNodes())) {
+      throw new StorageException(
+          StorageException.Reason.UNAVAILABLE,
+          "a file node is back, so lost runs are copied again");
+    }
     return written;
   }
 

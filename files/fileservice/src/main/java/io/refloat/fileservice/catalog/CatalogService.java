@@ -180,17 +180,53 @@ public final class CatalogService {
         });
   }
 
+  /** A member that cannot connect to the leader passes the call on once more, to one that can. */
   private <Q, R> void addRelay(Routes routes, MethodDescriptor<Q, R> method) {
+    routes.add(LeaderRoute.relayedAgain(method), request -> callLeader(method, request));
     routes.add(
         LeaderRoute.relayed(method),
-        request -> {
-          Address leader =
-              member
-                  .leader()
-                  .orElseThrow(
-                      Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
-          return network.call(leader, method, request, settings.timeouts().storageOutage());
-        });
+        request ->
+            callLeader(method, request)
+                .exceptionallyCompose(
+                    failure ->
+                        Network.neverSent(failure)
+                            ? findGoBetween(failure)
+                                .thenCompose(
+                                    it -> call(it, LeaderRoute.relayedAgain(method), request))
+                            : CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Address> findGoBetween(Throwable ifNone) {
+    var found = new CompletableFuture<Address>();
+    var locate = LeaderRoute.relayedAgain(CatalogAdminGrpc.getLocateMethod());
+    CompletableFuture.allOf(
+            member.roster().everyone().stream()
+                .filter(it -> !it.equals(settings.address()))
+                .map(
+                    it ->
+                        network
+                            .call(
+                                it,
+                                locate,
+                                LocateRequest.getDefaultInstance(),
+                                settings.timeouts().call())
+                            .thenRun(() -> found.complete(it)))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> found.completeExceptionally(ifNone));
+    return found;
+  }
+
+  private <Q, R> CompletableFuture<R> callLeader(MethodDescriptor<Q, R> method, Q request) {
+    Address leader =
+        member
+            .leader()
+            .orElseThrow(
+                Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
+    return call(leader, method, request);
+  }
+
+  private <Q, R> CompletableFuture<R> call(Address to, MethodDescriptor<Q, R> method, Q request) {
+    return network.call(to, method, request, settings.timeouts().storageOutage());
   }
 
   boolean isLeading() {

@@ -54,6 +54,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final FreeSpace freeSpace;
   private final NodeClocks clocks = new NodeClocks(this);
+  private final WriterLease lease;
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
   private volatile long loadedNanos;
@@ -75,6 +76,7 @@ final class NodeDirectory implements AutoCloseable {
     this.creations = new RetryPatience(timeouts.diskCall(), timeouts.patience().longest()).tries();
     this.health = new PeerHealth(environment, timeouts);
     this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
+    this.lease = new WriterLease(this);
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
 
@@ -92,6 +94,10 @@ final class NodeDirectory implements AutoCloseable {
 
   Timeouts timeouts() {
     return timeouts;
+  }
+
+  WriterLease lease() {
+    return lease;
   }
 
   PeerHealth health() {
@@ -284,6 +290,7 @@ final class NodeDirectory implements AutoCloseable {
     freeSpace.update(view);
     health.update(view);
     loadedNanos = environment.nanos();
+    lease.renew(loadedNanos);
     if (loaded.showsUnrest()) {
       health.emptyBudget();
     }
@@ -297,6 +304,7 @@ final class NodeDirectory implements AutoCloseable {
             Duration.ofNanos(
                 environment.random().nextLong(SHORTEST_HOLD.toNanos(), LONGEST_HOLD.toNanos()));
         if (!refresh(view.version() == 0 ? Duration.ZERO : hold)) {
+          lease.askFileNodesIfDue();
           environment.sleep(PAUSE_AFTER_FAILURE);
         }
         greeter.greet(view.byName().values());

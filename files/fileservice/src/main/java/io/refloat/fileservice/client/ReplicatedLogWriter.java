@@ -131,7 +131,7 @@ final class ReplicatedLogWriter implements LogWriter {
   @Override
   public CompletableFuture<Boolean> confirmUnfenced(Consumer<ClockReading> clocks) {
     OpenSegment segment = inUse;
-    if (segment == null || failure.get() != null) {
+    if (segment == null || failure.get() != null || !nodes.lease().holds()) {
       return CompletableFuture.completedFuture(false);
     }
     return tokens.areAllGood(segment, clocks);
@@ -224,7 +224,7 @@ final class ReplicatedLogWriter implements LogWriter {
     if (current == null && claims.isEmpty()) {
       spares.takeAvoiding(culprits).ifPresent(this::moveTo);
     }
-    if (current != null) {
+    if (current != null && nodes.lease().holds()) {
       send(current);
     }
     boolean busy = queue.bytes() > 0;

@@ -48,6 +48,8 @@ record SpareKeepers(NodeDirectory nodes) {
       FileNodeInfo keeper = next.get();
       if (chosen.stream().noneMatch(it -> it.rack().equals(keeper.rack()))) {
         barredRacks.add(keeper.rack());
+      } else if (barredRacks.size() > FEWEST && nodes.topology().zones() < CopyPlacement.COPIES) {
+        break; // it would be down with the copies, and the others can do without one rack
       }
       chosen.add(keeper);
       keepers.add(keeper.name());

@@ -11,7 +11,6 @@ import com.google.common.collect.MoreCollectors;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -122,7 +121,6 @@ class CatalogGroupTest {
 
   /** A starved group may elect another leader by chance, and that proves nothing. */
   @Test
-  @KnownBug(id = "N32", failsWith = "the client's outcome")
   void aClientIsServedThoughOnlyAMemberOutOfItsReachCanCallTheLeader() {
     var outside = new Address("client", 1);
     try (var catalog = LocalCatalog.started(root, 3);

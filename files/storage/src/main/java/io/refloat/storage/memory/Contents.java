@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The names and counters that all clients of one storage share. Nothing here blocks. */
@@ -16,6 +18,7 @@ final class Contents {
   private final NavigableMap<String, Stored> byName = new TreeMap<>();
   private final Map<String, Long> generations = new HashMap<>();
   private final Capacity capacity = new Capacity();
+  private final Map<String, Stored> away = new HashMap<>();
   private long made;
 
   Capacity capacity() {
@@ -71,6 +74,21 @@ final class Contents {
     if (stored != null) {
       stored.delete();
     }
+  }
+
+  synchronized void takeAway(StoragePath path) {
+    away.put(path.name(), Objects.requireNonNull(byName.remove(path.name())));
+  }
+
+  synchronized void bringBack(StoragePath path) {
+    Stored stored = away.remove(path.name());
+    if (stored != null) {
+      byName.put(path.name(), stored);
+    }
+  }
+
+  synchronized Set<String> away() {
+    return Set.copyOf(away.keySet());
   }
 
   synchronized long generation(String counter) {

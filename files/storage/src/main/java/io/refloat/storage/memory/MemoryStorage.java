@@ -3,6 +3,7 @@ package io.refloat.storage.memory;
 import io.refloat.environment.Environment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -74,6 +76,11 @@ public final class MemoryStorage implements SharedStorage {
   /** Loses a log's entries from {@code entry} on, as two old disks among its copies could. */
   public void loseEnd(StoragePath path, long entry) {
     contents.log(path).loseFrom(entry);
+  }
+
+  /** Hides a file or log, as on a silent node which returns just after a salvage has looked. */
+  public void loseUntilSalvaged(StoragePath path) {
+    contents.takeAway(path);
   }
 
   /** Makes the storage this large, for all its clients. It may be less than what it holds. */
@@ -162,6 +169,25 @@ public final class MemoryStorage implements SharedStorage {
   @Override
   public List<StoragePath> list(String prefix, String after, int limit) {
     return carryOut(Call.LIST, prefix, () -> contents.list(prefix, after, limit));
+  }
+
+  @Override
+  public Set<String> silentNodes() {
+    return contents.away();
+  }
+
+  @Override
+  public FencedLog salvageLog(StoragePath path) {
+    FencedLog left = SharedStorage.super.salvageLog(path);
+    contents.bringBack(path);
+    return left;
+  }
+
+  @Override
+  public List<FileRemains> salvageFile(StoragePath path) {
+    List<FileRemains> left = SharedStorage.super.salvageFile(path);
+    contents.bringBack(path);
+    return left;
   }
 
   @Override

@@ -129,9 +129,7 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
   Optional<String> anyLostLogOf(List<IncarnationId> servers) {
     Set<String> paths =
         servers.stream().map(it -> StorageLayout.serverLog(it.value())).collect(Collectors.toSet());
-    boolean areSound =
-        listLost().stream().noneMatch(it -> paths.contains(it.path().name()))
-            && paths.stream().allMatch(this::isListed);
+    boolean areSound = listLost().isEmpty() && paths.stream().allMatch(this::isListed);
     return areSound ? Optional.empty() : among(paths).stream().map(Loss::path).findFirst();
   }
 

@@ -87,21 +87,39 @@ public final class WalFencer {
     var path = new StoragePath(StorageLayout.serverLog(order.server().value()));
     term.inBackground(
         "salvage " + path,
-        () -> term.storage().salvageLog(path),
+        () -> new Remains(term.storage().silentNodes(), term.storage().salvageLog(path)),
         (transaction, answer) -> {
           switch (answer) {
-            case CallResult.Replied(FencedLog left) ->
+            case CallResult.Replied(Remains left) ->
                 new FlushNoteReader(
                         term,
                         order.server(),
                         order.tailGivenUp(),
                         why -> troubles.put(order.server(), why),
-                        later -> salvaged(later, order, left))
+                        _ -> confirm(order, left, attempt))
                     .start(transaction);
             case CallResult.Failed(Throwable cause) -> {
               log.warn("Cannot salvage {} yet: {}", path, cause.toString());
               transaction.after(RETRY.after(attempt), _ -> salvage(order, attempt + 1));
             }
+          }
+        });
+  }
+
+  /** What was left of a log while those file nodes were silent. */
+  private record Remains(Set<String> silent, FencedLog log) {}
+
+  private void confirm(Effect.SalvageLog order, Remains left, int attempt) {
+    term.inBackground(
+        "confirm a salvage",
+        () -> term.storage().hasAnyReturned(left.silent()),
+        (transaction, answer) -> {
+          if (answer instanceof CallResult.Replied(Boolean hasReturned) && !hasReturned) {
+            salvaged(transaction, order, left.log());
+          } else {
+            log.info(
+                "Salvaging the log of {} again, since a file node may be back", order.server());
+            transaction.after(RETRY.after(attempt), _ -> salvage(order, attempt + 1));
           }
         });
   }

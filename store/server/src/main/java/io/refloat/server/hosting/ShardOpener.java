@@ -160,7 +160,7 @@ public final class ShardOpener {
     shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
     boolean salvages =
         !shard.assignment().givenUp().isEmpty()
-            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().isEmpty());
+            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().remains().isEmpty());
     long work = salvages ? Long.MAX_VALUE : share.bytes();
     Semaphore turns = turnsFor(work);
     memory.replayQueued();

@@ -10,6 +10,7 @@ import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.LostRuns;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
@@ -43,6 +44,7 @@ public final class CheckpointReader {
   private final Lock lock = new ReentrantLock();
   private final Map<Long, FileReader> opened = new HashMap<>();
   private final Map<StoragePath, List<FileRemains>> remains = new LinkedHashMap<>();
+  private Set<String> silentNodes = Set.of();
   private @Nullable CheckpointManifest manifest;
 
   public CheckpointReader(SharedStorage storage, long deadIncarnation, ManifestLocation place) {
@@ -108,11 +110,15 @@ public final class CheckpointReader {
   }
 
   /** What is left of some files that were given up. Blocks as {@link #runsOf} does. */
-  public Map<StoragePath, List<FileRemains>> remainsOf(List<Long> files) {
+  public LostRuns remainsOf(List<Long> files) {
     lock.lock();
     try {
+      if (!files.isEmpty() && (remains.isEmpty() || storage.hasAnyReturned(silentNodes))) {
+        remains.clear();
+        silentNodes = storage.silentNodes();
+      }
       files.forEach(file -> remains.computeIfAbsent(pathOf(file), storage::salvageFile));
-      return new LinkedHashMap<>(remains);
+      return new LostRuns(new LinkedHashMap<>(remains), silentNodes);
     } finally {
       lock.unlock();
     }

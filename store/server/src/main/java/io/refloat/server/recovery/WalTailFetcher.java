@@ -9,15 +9,13 @@ import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.LogEntryCodec;
 import io.refloat.shard.model.CheckpointedRun;
 import io.refloat.shard.model.Epoch;
-import io.refloat.storage.FileRemains;
-import io.refloat.storage.StoragePath;
+import io.refloat.shard.model.LostRuns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -135,8 +133,8 @@ final class WalTailFetcher {
     return runs.stream().map(run -> manifest.orElseThrow().prefetched(run, threads)).toList();
   }
 
-  Map<StoragePath, List<FileRemains>> lostRuns() {
-    return manifest.map(it -> it.remainsOf(log.lostRuns())).orElse(Map.of());
+  LostRuns lostRuns() {
+    return manifest.map(it -> it.remainsOf(log.lostRuns())).orElse(LostRuns.NONE);
   }
 
   CompletableFuture<?> readiness(Epoch epoch) {

@@ -11,8 +11,10 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ public final class SalvagedCells {
   private final List<Piece> pieces = new ArrayList<>();
   private final List<Ending> endings = new ArrayList<>();
   private @Nullable StoredCell last;
+
+  /** Of the blocks so far in this run, or null if some of them may be lost. */
+  private @Nullable Set<Integer> lengths;
 
   /** {@code offset} is where the history ends. */
   private record Ending(long offset, Footer footer) {}
@@ -80,10 +85,14 @@ public final class SalvagedCells {
     int certain = pieces.size();
     StoredCell lastCertain = last;
     var lastBlock = new BlockHandle(0, 0);
+    lengths = ofRuns && stretch.start() == 0 ? new HashSet<>() : null;
     for (long offset = stretch.start(); offset <= stretch.end(); ) {
       BlockSearch.Found found = search.at(offset);
       if (found instanceof BlockSearch.Block(BlockHandle extent, byte[] bytes)) {
         note(extent, bytes, ofRuns);
+        if (lengths != null) {
+          lengths.add(extent.length());
+        }
         lastBlock = extent;
         offset = extent.end();
         continue;
@@ -94,8 +103,10 @@ public final class SalvagedCells {
           && (ofRuns || offset + Footer.BYTES == stretch.file().length())) {
         noteEnding(offset, footer, lastBlock);
         holds = true;
+        lengths = new HashSet<>();
         offset += Footer.BYTES;
       } else {
+        lengths = null;
         offset++;
       }
       if (holds) {
@@ -143,8 +154,8 @@ public final class SalvagedCells {
     } catch (CorruptDataException _) {
       return; // a filter, a checkpoint or a chunk
     }
-    // The places in an index of a run count from where that begins, which is not known.
-    if (!isIndex || (previous != null && !ofRuns && isNoBlock(indexed))) {
+    if (!isIndex
+        || (previous != null && pointsToNoBlock(IndexEntry.of(previous), extent, ofRuns))) {
       // The last chunk was written just before the block.
       long origin = extent.offset() - (chunks.isEmpty() ? 0 : chunks.getLast().end());
       long chunksFrom = origin + (chunks.isEmpty() ? 0 : chunks.getFirst().offset());
@@ -188,6 +199,20 @@ public final class SalvagedCells {
       }
     }
     return cursors;
+  }
+
+  /**
+   * Whether the last entry of what looks like an index is false. The places in an index of a run
+   * count from where that begins, which is not known.
+   */
+  private boolean pointsToNoBlock(IndexEntry entry, BlockHandle index, boolean ofRuns) {
+    int length = entry.extent().length();
+    // The index of a section follows its last block.
+    if (entry instanceof IndexEntry.Block
+        && isNoBlock(new BlockHandle(index.offset() - length, length))) {
+      return true;
+    }
+    return ofRuns ? lengths != null && !lengths.contains(length) : isNoBlock(entry.extent());
   }
 
   /** False if its bytes are lost, so that nobody can tell. */

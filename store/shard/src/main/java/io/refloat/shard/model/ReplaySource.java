@@ -1,11 +1,8 @@
 package io.refloat.shard.model;
 
-import io.refloat.storage.FileRemains;
-import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
@@ -34,7 +31,7 @@ public record ReplaySource(
     long bufferBytes,
     IntFunction<ByteBuffer> tailAgain,
     boolean hasHoles,
-    Map<StoragePath, List<FileRemains>> lostRuns,
+    LostRuns lostRuns,
     boolean cleared) {
   /** One that has lost nothing, and whose tail can be read only once. */
   public ReplaySource(
@@ -55,7 +52,7 @@ public record ReplaySource(
           throw new UnsupportedOperationException();
         },
         false,
-        Map.of(),
+        LostRuns.NONE,
         false);
   }
 }

@@ -100,9 +100,37 @@ class SalvagedCellsTest {
   }
 
   @Test
-  @KnownBug(id = "N9", failsWith = "rows that are left")
   void soAreThoseInAFileOfRuns() {
     assertLookalikeIsKept(true);
+  }
+
+  /** Those of sections and of subtrees. */
+  @Test
+  void soAreThoseThatLookLikeAnUpperIndex() {
+    for (byte[] value : List.of(new byte[] {2, 0, 20, 20}, new byte[] {3, 0, 20})) {
+      byte[] file = sortedFile(new TreeMap<>(Map.of(1, bytes(BLOCK_BYTES), 2, value)), BLOCK_BYTES);
+
+      assertThat(salvage(file, file.length - 1, file.length, true)).containsOnlyKeys(1, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soAreThoseThatSeemToPointIntoAGap(boolean ofRuns) {
+    var values = new TreeMap<>(Map.of(1, bytes(BLOCK_BYTES), 2, new byte[] {1, 0, 20}));
+
+    assertThat(salvage(sortedFile(values, BLOCK_BYTES), 0, 10, ofRuns)).containsOnlyKeys(2);
+  }
+
+  @Test
+  @KnownBug(id = "N9", failsWith = "rows that nobody wrote")
+  void aValueThatHoldsARunIsNotTakenForCells() {
+    byte[] inner = sortedFile(Map.of(7, bytes(50)), BLOCK_BYTES);
+    byte[] file = sortedFile(Map.of(1, bytes(2_000)), 16 << 10);
+    // As a value lies in a block that does not compress.
+    System.arraycopy(inner, 0, file, 100, inner.length);
+
+    assertThat(salvage(file, 0, 10, true)).as("rows that nobody wrote").isEmpty();
   }
 
   private void assertLookalikeIsKept(boolean ofRuns) {

@@ -157,6 +157,25 @@ class AbandonLostTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsGivenUpOnADiskThatReturnsDuringTheSalvage(boolean ofRuns) {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          cluster.kill(owner.getName());
+          List<StoragePath> away =
+              ofRuns
+                  ? cluster.storage.list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
+                  : List.of(new StoragePath(StorageLayout.serverLog(owner.getIncarnation())));
+          away.forEach(cluster.storage::loseUntilSalvaged);
+          cluster.sleep(Duration.ofSeconds(20));
+
+          abandonAll(cluster, ofRuns ? LostFile.Kind.RUNS : LostFile.Kind.LOG);
+          assertSurvivors(cluster, ROWS.toArray(String[]::new));
+        });
+  }
+
   /** The last of the files has the manifest. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -30,6 +30,7 @@ class LostLogTest {
   enum Drop {
     PURGING,
     PLAIN_AND_A_DAY_PASSES,
+    PLAIN_AND_NOBODY_WAITS,
     PLAIN
   }
 

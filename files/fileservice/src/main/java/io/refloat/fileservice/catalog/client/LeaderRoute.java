@@ -13,6 +13,13 @@ public record LeaderRoute(Address member, boolean relays) {
     return method.toBuilder().setFullMethodName(method.getFullMethodName() + "Relayed").build();
   }
 
+  /** The same for a call from another member, which goes straight to the leader or nowhere. */
+  public static <Q, R> MethodDescriptor<Q, R> relayedAgain(MethodDescriptor<Q, R> method) {
+    return method.toBuilder()
+        .setFullMethodName(method.getFullMethodName() + "RelayedAgain")
+        .build();
+  }
+
   <Q, R> MethodDescriptor<Q, R> nameFor(MethodDescriptor<Q, R> method) {
     return relays ? relayed(method) : method;
   }

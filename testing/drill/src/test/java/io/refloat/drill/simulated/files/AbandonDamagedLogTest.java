@@ -89,8 +89,9 @@ class AbandonDamagedLogTest {
   }
 
   /** Notes are read only for a trimmed log. This one stands in for no edit, so none is lost. */
-  @Test
-  void aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedFlushNoteKeepsItsShardsOfflineUntilTheLogIsGivenUp(boolean triesADrop) {
     Simulation.run(
         1,
         simulation -> {
@@ -106,6 +107,11 @@ class AbandonDamagedLogTest {
             ServerLocation owner = ownerOf(admin);
             String log = StorageLayout.serverLog(owner.getIncarnation());
             killBesideADamagedNote(owner, store, simulation);
+            if (triesADrop) {
+              long drop = admin.submit(OperationRequest.dropTable("t"));
+              simulation.driver().sleep(WAIT);
+              assertThat(admin.operation(drop).toString()).contains("which is lost");
+            }
             assertThat(admin.status().getOfflineShards()).isOne();
             assertThat(admin.losses(true).getFirstList())
                 .map(LostFile::getPath)

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -213,17 +214,52 @@ class SalvageTest {
   @Test
   @KnownBug(id = "N11", failsWith = "[acknowledged after the log was given up]")
   void aWriterThatIsCutOffWithAllOfItsCopiesStopsOnceItsLogIsGivenUp() {
+    assertACutOffWriterStops(3);
+  }
+
+  @Test
+  void soDoesOneThatLeavesEnoughNodesOutsideForAnotherLog() {
+    assertACutOffWriterStops(9);
+  }
+
+  @Test
+  void aWriterGoesOnForLongWithoutTheCatalogAndOneRack() {
+    RepairScenario.runAtNewest(
+        scratch,
+        4,
+        8,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (node.rack.equals(it.node("file-node-1").rack)) {
+              node.kill();
+            }
+          }
+          it.driver.sleep(Duration.ofMinutes(2));
+
+          assertThat(writer.append(new byte[1]).join()).isEqualTo(5);
+        });
+  }
+
+  private void assertACutOffWriterStops(int fileNodes) {
     RepairScenario.runAtNewest(
         scratch,
         3,
-        3,
+        fileNodes,
         it -> {
           LogWriter writer = it.startLog(LOG, 5);
           var inside = new ArrayList<>(List.of(it.service.clients.getLast().host()));
-          it.service.fileNodes.forEach(node -> inside.add(node.name));
+          it.segmentsOf(LOG).getFirst().getCopiesList().forEach(copy -> inside.add(copy.getNode()));
           var outside =
               new ArrayList<>(List.of(it.service.clients.getFirst().host(), it.driver.host()));
           it.service.consensus.members().forEach(member -> outside.add(member.name));
+          it.service.fileNodes.stream()
+              .map(node -> node.name)
+              .filter(name -> !inside.contains(name))
+              .forEach(outside::add);
           for (String one : inside) {
             for (String other : outside) {
               it.service.simulation.links().ignore(one, other);

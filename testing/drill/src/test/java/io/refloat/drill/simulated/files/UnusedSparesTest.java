@@ -134,6 +134,26 @@ class UnusedSparesTest {
     aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown(4, 4);
   }
 
+  /** A fence needs every keeper just when two of those racks are down. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void noKeeperOfASpareIsLostWithTheRacksOfItsCopies(int racks) {
+    RepairScenario.runAtNewest(
+        scratch,
+        racks,
+        2 * racks,
+        it -> {
+          it.startLog(LOG, 5);
+          for (Segment spare : it.segmentsOf(LOG)) {
+            List<String> ofCopies =
+                spare.getCopiesList().stream().map(copy -> it.node(copy.getNode()).rack).toList();
+            assertThat(spare.getKeepersList())
+                .noneMatch(keeper -> ofCopies.contains(it.node(keeper).rack));
+          }
+          assertThat(it.segmentsOf(LOG).getLast().getKeepersCount()).isEqualTo(racks - 3);
+        });
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 8", "5, 5", "4, 5", "1, 6", "2, 6"})
   void aLogIsFencedThoughTwoNodesOfAnEmptySpareStayDown(int racks, int nodes) {
