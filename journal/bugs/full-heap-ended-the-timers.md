@@ -16,10 +16,13 @@ The handler that kept the thread alive logged the error, which needs memory too.
 
 Both run in `EndlessLoop`, which passes over an `OutOfMemoryError` and allocates nothing.
 
+That was half of it. The tester's program held at first, but broke in a closing run at `99824313`, on a busy machine: the thread lived, and one client still timed nothing out. A flag said that its next alarm was set, and that alarm had been lost.
+Two such flags are now a `Reminder`, which sets a new alarm once the old one is half a second overdue, and repeats an action that met the error. Two that said "a thread is at it" are cleared when that thread fails.
+
 ## Tests
 
-`TimerQueueTest.aFullHeapDoesNotEndItsThread` was seen to fail without the fix.
+`TimerQueueTest.aFullHeapDoesNotEndItsThread` and `LostAlarmsTest` were seen to fail without their fixes. The two flags for threads have no test of their own.
 
 ## Cost
 
-None. The one action that met the error is still lost.
+A look at the clock in each turn. If an alarm could not even be set, the requests of that moment end only after the client's next request or answer.

@@ -6,8 +6,15 @@ public final class EndlessLoop {
 
   public static void repeat(Runnable round) {
     while (true) {
+      untilDone(round);
+    }
+  }
+
+  static void untilDone(Runnable round) {
+    while (true) {
       try {
         round.run();
+        return;
       } catch (OutOfMemoryError passing) {
         Thread.onSpinWait(); // even to log it would take memory
       }

@@ -1,6 +1,7 @@
 package io.refloat.client;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Reminder;
 import io.refloat.environment.Signal;
 import java.time.Duration;
 import java.util.Iterator;
@@ -39,7 +40,7 @@ final class CallbackThreads implements Executor {
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final Signal news;
   private final AtomicBoolean hasThread = new AtomicBoolean();
-  private final AtomicBoolean watched = new AtomicBoolean();
+  private final Reminder looks;
   private final AtomicLong finished = new AtomicLong();
   private final AtomicInteger threadsYetToBegin = new AtomicInteger();
   private final Queue<Runnable> dueAtClose = new ConcurrentLinkedQueue<>();
@@ -49,6 +50,7 @@ final class CallbackThreads implements Executor {
 
   CallbackThreads(Environment environment) {
     this.environment = environment;
+    looks = new Reminder(environment, LONGEST_WAIT);
     news = new Signal(environment);
   }
 
@@ -116,11 +118,14 @@ final class CallbackThreads implements Executor {
 
   private void runUntilIdle() {
     do {
-      while (!tasks.isEmpty()) {
-        runAll();
-        awaitNews();
+      try {
+        while (!tasks.isEmpty()) {
+          runAll();
+          awaitNews();
+        }
+      } finally {
+        hasThread.set(false);
       }
-      hasThread.set(false);
     } while (!tasks.isEmpty() && hasThread.compareAndSet(false, true));
   }
 
@@ -146,12 +151,11 @@ final class CallbackThreads implements Executor {
 
   /** While no callback ends, each may be waiting for one that is queued, so the help doubles. */
   private void watch(int helpers) {
-    if (tasks.isEmpty() || !watched.compareAndSet(false, true)) {
+    if (tasks.isEmpty()) {
       return;
     }
     long finishedBefore = finished.get();
-    environment.after(
-        LONGEST_WAIT,
+    looks.set(
         () -> {
           Task oldest = tasks.peek();
           boolean late =
@@ -166,7 +170,6 @@ final class CallbackThreads implements Executor {
               start(this::runAll);
             }
           }
-          watched.set(false);
           watch(started > 0 && finished.get() == finishedBefore ? 2 * started : 1);
         });
   }

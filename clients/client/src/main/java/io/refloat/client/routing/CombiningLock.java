@@ -84,7 +84,12 @@ final class CombiningLock {
     }
     together.add(event);
     if (oneIsWaiting.compareAndSet(false, true)) {
-      take(this::runTogether);
+      try {
+        take(this::runTogether);
+      } catch (OutOfMemoryError e) {
+        oneIsWaiting.set(false);
+        throw e;
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.refloat.client.routing;
 
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Reminder;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -38,7 +39,8 @@ public final class Router implements AutoCloseable {
   private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
   private final ServerBatchers links = new ServerBatchers();
   private final CombiningLock turns = new CombiningLock(this::endTurn);
-  private boolean ticking;
+  private final Reminder ticks;
+  private final Runnable tickInTurn = () -> turns.take(this::tick);
 
   public Router(
       ActiveCoordinator coordinator,
@@ -69,6 +71,7 @@ public final class Router implements AutoCloseable {
     var results = new AttemptResults(outstanding, routing, retries, ends, turns, environment);
     this.dispatcher = new Dispatcher(network, environment, turns, links, clocks, receipts, results);
     this.directReads = new DirectReads(new DirectBooks(), environment, TICK);
+    this.ticks = new Reminder(environment, TICK);
     this.environment = environment;
     this.timeout = timeout;
     this.maxOutstandingBytes = maxOutstandingBytes;
@@ -135,14 +138,12 @@ public final class Router implements AutoCloseable {
       call.attempts().forEach(attempt -> attempt.request.inDoubt++);
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }
-    if (!ticking && outstanding.oldest() != null) {
-      ticking = true;
-      environment.after(TICK, () -> turns.take(this::tick));
+    if (outstanding.oldest() != null) {
+      ticks.set(tickInTurn);
     }
   }
 
   private void tick() {
-    ticking = false;
     long now = environment.nanos();
     Request first;
     while ((first = outstanding.firstDue()) != null
