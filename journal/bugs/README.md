@@ -440,6 +440,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
+| RD40 | [Two builds made different schemas of one log](builds-replayed-an-undo-differently.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |

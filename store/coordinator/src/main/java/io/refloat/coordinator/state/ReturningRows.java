@@ -106,8 +106,12 @@ public record ReturningRows(ClusterState state, Snapshot snapshot) {
     return List.copyOf(all);
   }
 
+  /** Replay asks this too, so below version 10 other rows count, as they do in older builds. */
   private Optional<FamilyDescriptor> differingBefore(FamilyDescriptor now) {
-    RowKeyRange rows = snapshot.head().range();
+    RowKeyRange rows =
+        ClusterVersion.V10.isAfter(state.version().active())
+            ? RowKeyRange.ALL
+            : snapshot.head().range();
     return before(now).filter(then -> !now.forRows(rows).hasHistoryOf(then.forRows(rows)));
   }
 
