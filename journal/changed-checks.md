@@ -446,6 +446,12 @@ Since `458b18c3` they take it for a full one, as under a quota. So the judge was
 The seed does not repeat the faults, which also depend on timing. With a scratch copy of the dice that fills every disk, the old judge failed in the same words (seed 202504513), and the new one passed.
 
 The refusal is now allowed from the moment when a storm has filled a file node's disk and left under three racks untouched, until the cluster is whole again. It counts as no answer, as the wait did, so the 60 s still bound it. After such a storm every shard must take a write once more.
+## A successor's guess at an absence (CO16)
+
+Two cases of `UndoAndRoomTest` demanded that a new coordinator spare undo though no node was ever away, which [is the bug](bugs/takeover-kept-disks-full.md). Both now stage the absence that they stood for.
+`soDoesOneThatStartsAmidAShortageJustAfterTheDrop` became `soDoesOneThatFindsAShortageWhereItsPredecessorSawOnlyTheAbsence`, and `HdfsRacksTest` checks the late DataNode that its comment meant.
+`andJustBeforeItWhileDisksStillTakeWrites` became `andItSparesLaterUndoUntilTheSameHalfHourEnds`. Its last demand, that a takeover alone keeps no disks full, is now `aTakeoverWithNoAbsenceLetsADropMakeRoom`. Nobody else has checked this change.
+
 ## The time of an upload (CN8)
 
 The link in `SlowStampedPutTest` now tells the server how long the upload took, as the real transport does. The route in `SlowTransferTest` has a limit on arriving bytes, as a server's has, since only such routes are timed. No assertion was eased. Nobody else has checked this change.

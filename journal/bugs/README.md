@@ -65,7 +65,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
-| BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | open |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | fixed in part |
 | CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |
 
@@ -440,6 +439,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
+| CO16 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
 | RD40 | [Two builds made different schemas of one log](builds-replayed-an-undo-differently.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |

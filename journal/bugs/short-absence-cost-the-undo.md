@@ -30,12 +30,12 @@ So a coordinator that begins amid a shortage, and finds undo that could give way
 At first only undo that was over 20 s old counted, which left out a drop just before a power cut.
 An independent test at `dc59bb7f` then lost the undo of a drop that came just after the takeover (BS2). Later undo is now spared too, for as long as disks take writes. We did not extend that to full disks, where a restart would then keep a drop from making room.
 
-To store the grace would not replace that guess. After a power cut the shortage can begin while no coordinator runs, and then there is nothing to store.
+We thought that storing the grace could not replace that guess, since a shortage can begin while no coordinator runs. But the guess kept full disks full, and [the grace is now stored](takeover-kept-disks-full.md).
 
 ## Tests
 
-Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared` with the two cases after it, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
+Seen to fail without the fix: `UndoAndRoomTest.aNodeThatIsBackIsGivenTimeToEndTheShortage` and `aSuccessorSparesWhatItsPredecessorSpared`, `FullDisksTest.nodesThatFillUpWhileAnotherIsAwayMayBeHoldingItsCopies` and `HdfsRacksTest.dataNodesThatARestartedNameNodeHasNotHeardFromAreMissed`.
 
 ## Cost
 
-Disks that really fill while a node is away refuse writes for up to half an hour longer, unless an operator purges or deletes the snapshots. A plain drop on exhausted disks may wait as long for its flush. A takeover amid a shortage can begin the half hour again, even if no node was away.
+Disks that really fill while a node is away refuse writes for up to half an hour longer, unless an operator purges or deletes the snapshots. A plain drop on exhausted disks may wait as long for its flush.

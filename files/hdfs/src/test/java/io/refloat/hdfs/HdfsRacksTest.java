@@ -55,6 +55,24 @@ class HdfsRacksTest {
   }
 
   @Test
+  void aNewcomerMissesADataNodeWhoseRackIsBack(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "a2", "b1"), NO_REPAIR);
+        SharedStorage storage = hdfs.connect()) {
+      commit(storage, "file");
+
+      hdfs.stop(List.of("a2"));
+      hdfs.restartNameNode();
+
+      try (SharedStorage newcomer = hdfs.connect()) {
+        assertThat(newcomer.clusterId()).isEqualTo(storage.clusterId());
+        await().atMost(TestHdfs.PATIENCE).until(() -> newcomer.space().lacksNodes());
+        hdfs.start(List.of("a2"));
+        await().atMost(TestHdfs.PATIENCE).until(() -> !newcomer.space().lacksNodes());
+      }
+    }
+  }
+
+  @Test
   void theRoomForFilesAllowsForThreeCopies(@TempDir Path disks) throws IOException {
     try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), NO_REPAIR);
         var client = hdfs.hadoopClient();

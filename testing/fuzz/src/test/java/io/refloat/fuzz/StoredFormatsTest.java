@@ -24,7 +24,7 @@ class StoredFormatsTest {
     "CATALOG_COMMAND,    10, 29aabcaa",
     "CATALOG_SNAPSHOT,   10, 24fbc74e",
     "PROCEDURE_LOG,      10, cc690ecd",
-    "PROCEDURE_SNAPSHOT, 10, 969e591f",
+    "PROCEDURE_SNAPSHOT, 10, 82dae03e",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -36,6 +36,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
             case ClusterChange.HistoryRecorded(var news) ->
                 out.number(140).bytes(HistoryCodec.encode(news));
             case ClusterChange.VersionRecorded(var version) -> out.number(150).version(version);
+            case ClusterChange.RoomRecorded(var room) ->
+                RoomCodec.write(out.number(RoomCodec.CHANGE), room);
             case ClusterChange.OfSnapshot ofSnapshot ->
                 out.number(170).bytes(SnapshotCodec.encode(ofSnapshot));
             case ClusterChange.TransferRecorded(var transfer) ->
@@ -60,6 +62,7 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 3 -> new ClusterChange.TimeRecorded(in.time());
       case AnchorCodec.CHANGE ->
           new ClusterChange.TimeRecorded(in.time().with(in.list(AnchorCodec::read)));
+      case RoomCodec.CHANGE -> new ClusterChange.RoomRecorded(RoomCodec.read(in));
       case 150 -> new ClusterChange.VersionRecorded(in.version());
       case 20 ->
           new ClusterChange.ServerJoined(

@@ -14,6 +14,7 @@ import io.refloat.coordinator.state.IdCounters;
 import io.refloat.coordinator.state.IncarnationId;
 import io.refloat.coordinator.state.OperatorSettings;
 import io.refloat.coordinator.state.RecoveryState;
+import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.ServerState;
 import io.refloat.coordinator.state.ShardContents;
@@ -39,7 +40,10 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 15;
+  private static final int VERSION = 16;
+
+  /** Written until the cluster is at version 10. It has no record of storage's room. */
+  private static final int BEFORE_V10 = 15;
 
   /**
    * Written until the cluster is at version 9. Its schemas are fields by position, with no returned
@@ -117,6 +121,9 @@ final class ClusterImageFormat {
     if (version > BEFORE_V7) {
       out.list(image.loads(), LoadCodec::write);
     }
+    if (version > BEFORE_V10) {
+      RoomCodec.write(out, image.room());
+    }
   }
 
   private static int formatAt(ClusterVersion active) {
@@ -129,7 +136,10 @@ final class ClusterImageFormat {
     if (ClusterVersion.V8.isAfter(active)) {
       return BEFORE_V8;
     }
-    return ClusterVersion.V9.isAfter(active) ? BEFORE_V9 : VERSION;
+    if (ClusterVersion.V9.isAfter(active)) {
+      return BEFORE_V9;
+    }
+    return ClusterVersion.V10.isAfter(active) ? BEFORE_V10 : VERSION;
   }
 
   static ClusterImage read(StateDecoder in) {
@@ -166,7 +176,8 @@ final class ClusterImageFormat {
                 _ -> new Drain(in.text(), in.number(), in.list(StateDecoder::shardId), in.flag()))),
         version > BEFORE_V6 ? in.list(SnapshotCodec::read) : List.of(),
         version > BEFORE_V6 ? in.list(TransferCodec::read) : List.of(),
-        version > BEFORE_V7 ? in.list(LoadCodec::read) : List.of());
+        version > BEFORE_V7 ? in.list(LoadCodec::read) : List.of(),
+        version > BEFORE_V10 ? RoomCodec.read(in) : RoomRecord.NONE);
   }
 
   private static void writeDeadLog(StateEncoder out, FencedWalState log) {

@@ -1,9 +1,10 @@
 package io.refloat.coordinator.gc;
 
+import io.refloat.coordinator.state.RoomRecord;
+import io.refloat.coordinator.state.RoomRecord.Shortage;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Excuses for half an hour a shortage that has begun or worsened while a node of storage was away.
@@ -11,30 +12,51 @@ import org.jspecify.annotations.Nullable;
  */
 final class AbsenceGrace {
   /** Enough for a machine to restart. */
-  static final Duration GRACE = Duration.ofMinutes(30);
+  private static final Duration GRACE = Duration.ofMinutes(30);
 
-  /** Copies that were under way at a node's return take room afterwards. */
+  /** Good news counts once it has lasted so long, since copies under way have yet to take room. */
   private static final Duration SETTLING = Duration.ofSeconds(15);
 
-  private static final Comparator<StorageSpace> BEST_FIRST =
-      Comparator.comparing(StorageSpace::level).thenComparing(StorageSpace::isShort);
+  private RoomRecord room;
+  private Duration lackedNodesAt;
+  private Duration wasAsShortAt;
 
-  private StorageSpace accepted = StorageSpace.AMPLE;
-  private @Nullable Duration worseSince;
-  private Duration settledAt = Duration.ZERO;
+  /** Goes on from what earlier coordinators have recorded. */
+  AbsenceGrace(RoomRecord recorded, Duration now) {
+    room = recorded;
+    lackedNodesAt = now;
+    wasAsShortAt = now;
+  }
 
   /** Call it at least every round, with the engine's clock. */
-  boolean excuses(StorageSpace space, Duration now) {
-    if (space.lacksNodes()) {
-      settledAt = now.plus(SETTLING);
-    }
-    Duration since = worseSince == null ? now : worseSince;
-    boolean isExcused =
-        BEST_FIRST.compare(space, accepted) > 0
-            && since.compareTo(settledAt) < 0
-            && now.minus(since).compareTo(GRACE) < 0;
-    worseSince = isExcused ? since : null;
-    accepted = isExcused ? accepted : space;
-    return isExcused;
+  RoomRecord observe(StorageSpace space, Duration now) {
+    Shortage seen = shortageOf(space);
+    lackedNodesAt = space.lacksNodes() ? now : lackedNodesAt;
+    wasAsShortAt = seen.compareTo(room.shortage()) >= 0 ? now : wasAsShortAt;
+    boolean lacksNodes = space.lacksNodes() || (room.lacksNodes() && isRecent(lackedNodesAt, now));
+    Shortage shortage =
+        seen.compareTo(room.shortage()) < 0 && isRecent(wasAsShortAt, now) ? room.shortage() : seen;
+    Optional<Duration> since =
+        room.excusedSince()
+            .or(
+                () ->
+                    lacksNodes ? Optional.of(Duration.ofMillis(now.toMillis())) : Optional.empty())
+            .filter(_ -> shortage.compareTo(room.accepted()) > 0)
+            .filter(it -> now.minus(it).compareTo(GRACE) < 0);
+    room =
+        new RoomRecord(shortage, since.isPresent() ? room.accepted() : shortage, lacksNodes, since);
+    return room;
+  }
+
+  private static boolean isRecent(Duration then, Duration now) {
+    return now.minus(then).compareTo(SETTLING) < 0;
+  }
+
+  private static Shortage shortageOf(StorageSpace space) {
+    return switch (space.level()) {
+      case AVAILABLE -> space.isShort() ? Shortage.NEARLY_FULL : Shortage.NONE;
+      case FULL -> Shortage.FULL;
+      case EXHAUSTED -> Shortage.EXHAUSTED;
+    };
   }
 }

@@ -3,6 +3,7 @@ package io.refloat.coordinator.gc;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.UnflushedWalRef;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the snapshots for undo that give way to a lack of room: one that lasts, and that they
@@ -43,12 +45,10 @@ final class DiskShortage {
   /** Those below this part of the average stay, and hold no more than that part together. */
   private static final int NEGLIGIBLE = 10;
 
-  private final AbsenceGrace grace = new AbsenceGrace();
+  private @Nullable AbsenceGrace grace;
   private Duration shortSince = Duration.ZERO;
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
-  private boolean hasLooked;
-  private Duration sparedUntil = Duration.ZERO;
 
   /** Call it every round, with the engine's clock. */
   List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
@@ -77,17 +77,16 @@ final class DiskShortage {
     return !isExcused(space, state, now) && space.level() == StorageSpace.Level.EXHAUSTED;
   }
 
-  /**
-   * A shortage that was there before this coordinator may come of an absence that it never saw.
-   * Writes are refused on that guess only for the sake of undo that was there too.
-   */
+  /** Takes note of the space, and returns what a successor would have to know. */
+  RoomRecord observe(StorageSpace space, ClusterState state, Duration now) {
+    if (grace == null) {
+      grace = new AbsenceGrace(state.room(), now);
+    }
+    return grace.observe(space, now);
+  }
+
   private boolean isExcused(StorageSpace space, ClusterState state, Duration now) {
-    boolean isInherited = !hasLooked && (space.isShort() || space.isFull());
-    hasLooked = true;
-    sparedUntil = isInherited ? now.plus(AbsenceGrace.GRACE) : sparedUntil;
-    boolean hadUndo = isInherited && !worthDeleting(space, state).isEmpty();
-    return grace.excuses(space.lackingNodes(space.lacksNodes() || hadUndo), now)
-        || (!space.isFull() && now.compareTo(sparedUntil) < 0);
+    return observe(space, state, now).excusedSince().isPresent();
   }
 
   private static Duration patienceWith(StorageSpace space) {

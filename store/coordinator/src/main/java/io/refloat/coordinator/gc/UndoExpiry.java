@@ -9,10 +9,12 @@ import io.refloat.coordinator.operations.DeleteSnapshot;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.Snapshot;
 import io.refloat.coordinator.state.SnapshotRegistry;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Limits;
@@ -78,6 +80,16 @@ public final class UndoExpiry {
         transaction,
         shortage.cure(space, transaction.state(), transaction.clock()),
         space.isFull() ? "disks are full" : "disks are nearly full");
+    recordRoom(transaction, space);
+  }
+
+  private void recordRoom(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, StorageSpace space) {
+    ClusterState state = transaction.state();
+    RoomRecord room = shortage.observe(space, state, transaction.clock());
+    if (!room.equals(state.room()) && !ClusterVersion.V10.isAfter(state.version().active())) {
+      transaction.change(new ClusterChange.RoomRecorded(room));
+    }
   }
 
   /** A drop on exhausted disks waits for no flush, since there is no room for one. */

@@ -223,6 +223,8 @@ public sealed interface ClusterChange {
 
   record TimeRecorded(TimeRecord time) implements ClusterChange {}
 
+  record RoomRecorded(RoomRecord room) implements ClusterChange {}
+
   record VersionRecorded(VersionRecord version) implements ClusterChange {}
 
   /** A backup or restore has begun or got further. No epoch up to its own is given out later. */

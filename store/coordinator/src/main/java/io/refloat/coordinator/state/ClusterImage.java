@@ -30,7 +30,8 @@ public record ClusterImage(
     OperatorSettings directives,
     List<Snapshot> snapshots,
     List<Transfer> transfers,
-    List<StagedLoad> loads) {
+    List<StagedLoad> loads,
+    RoomRecord room) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<ShardState> shardsByVersion() {

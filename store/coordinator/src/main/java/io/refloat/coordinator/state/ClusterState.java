@@ -51,6 +51,7 @@ public final class ClusterState {
   private BiPredicate<TableState, Duration> awaitsRoom = (_, _) -> false;
   private ClusterHistory history = ClusterHistory.NONE;
   private VersionRecord version = VersionRecord.NONE;
+  private RoomRecord room = RoomRecord.NONE;
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -73,6 +74,7 @@ public final class ClusterState {
     directives = image.directives();
     time = image.time();
     version = image.version();
+    room = image.room();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
     image.deadLogs().forEach(this::addDeadLog);
@@ -124,6 +126,7 @@ public final class ClusterState {
       }
       case ClusterChange.TransferEnded(long operation) -> transfers.remove(operation);
       case ClusterChange.TimeRecorded recorded -> time = recorded.time();
+      case ClusterChange.RoomRecorded recorded -> room = recorded.room();
       case ClusterChange.HistoryRecorded(var news) -> record(news);
       case ClusterChange.VersionRecorded recorded -> {
         version = recorded.version();
@@ -160,11 +163,16 @@ public final class ClusterState {
         directives,
         List.copyOf(snapshots.all()),
         List.copyOf(transfers.values()),
-        List.copyOf(loads.values()));
+        List.copyOf(loads.values()),
+        room);
   }
 
   public IdCounters counters() {
     return new IdCounters(lastTable, lastShard, lastEpoch, lastIncarnation);
+  }
+
+  public RoomRecord room() {
+    return room;
   }
 
   public TimeRecord time() {

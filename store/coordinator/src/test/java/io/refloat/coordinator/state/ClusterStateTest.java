@@ -166,7 +166,8 @@ class ClusterStateTest {
             image.directives(),
             image.snapshots(),
             image.transfers(),
-            image.loads());
+            image.loads(),
+            image.room());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

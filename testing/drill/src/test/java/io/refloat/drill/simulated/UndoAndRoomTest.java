@@ -59,14 +59,16 @@ class UndoAndRoomTest extends SnapshotTestCase {
         });
   }
 
-  /** After a power cut, storage itself may not know that a node is missing. */
   @Test
-  void soDoesOneThatStartsAmidAShortageJustAfterTheDrop() {
+  void soDoesOneThatFindsAShortageWhereItsPredecessorSawOnlyTheAbsence() {
     run(
         it -> {
           createLarge(it, "large");
+          it.cluster().storage.setLacksNodes(true);
+          it.cluster().sleep(Duration.ofSeconds(3));
           String kept = it.runUndoably(dropTable("large"));
           it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setLacksNodes(false);
           fillDisksFor(it, Duration.ofSeconds(1));
           it.cluster().startCoordinator(it.cluster().storage);
           fillDisksFor(it, Duration.ofMinutes(2));
@@ -76,7 +78,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  void andJustBeforeItWhileDisksStillTakeWrites() {
+  void andItSparesLaterUndoUntilTheSameHalfHourEnds() {
     run(
         it -> {
           it.cluster().create("large", 1);
@@ -84,18 +86,54 @@ class UndoAndRoomTest extends SnapshotTestCase {
             writeLarge(it, "large", "r" + row);
           }
           it.admin().run(OperationRequest.flushTable("large"));
-          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setLacksNodes(true);
           it.cluster().storage.setCapacity(256 << 20);
           it.cluster().storage.leaveFree(40 << 20);
-          it.cluster().startCoordinator(it.cluster().storage);
+          it.cluster().sleep(Duration.ofSeconds(25));
+          it.cluster().storage.setLacksNodes(false);
+          it.cluster().sleep(Duration.ofMinutes(26));
+          restartCoordinator(it);
           it.cluster().sleep(Duration.ofSeconds(30));
           String kept = it.runUndoably(dropTable("large"));
           it.cluster().sleep(Duration.ofMinutes(2));
           assertThat(it.admin().snapshot(kept)).isPresent();
 
-          fillDisksFor(it, Duration.ofSeconds(30));
+          it.cluster().sleep(Duration.ofMinutes(2));
           assertThat(it.admin().snapshot(kept)).isEmpty();
         });
+  }
+
+  @Test
+  void aTakeoverWithNoAbsenceLetsADropMakeRoom() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          restartCoordinator(it);
+          fillDisksFor(it, Duration.ofSeconds(30));
+
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
+  void soDoesOneAmidAnAbsenceThatBeganAfterTheShortage() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          fillDisksFor(it, Duration.ofSeconds(10));
+          restartCoordinator(it);
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofSeconds(30));
+
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  private static void restartCoordinator(Session it) {
+    it.cluster().kill(PlainCluster.COORDINATOR.host());
+    it.cluster().startCoordinator(it.cluster().storage);
   }
 
   @Test

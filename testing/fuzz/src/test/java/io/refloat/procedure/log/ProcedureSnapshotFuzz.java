@@ -5,6 +5,8 @@ import io.refloat.coordinator.format.CoordinatorRecordFuzz;
 import io.refloat.coordinator.format.SnapshotCodec;
 import io.refloat.coordinator.state.AssignmentEpoch;
 import io.refloat.coordinator.state.ClusterChange;
+import io.refloat.coordinator.state.RoomRecord;
+import io.refloat.coordinator.state.RoomRecord.Shortage;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.fuzz.FuzzTarget;
@@ -17,6 +19,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +68,9 @@ public final class ProcedureSnapshotFuzz implements FuzzTarget {
     var ledger = new EngineState<>(domain, Retention.DEFAULT);
     Stream.of(
             new ClusterChange.VersionRecorded(new VersionRecord(ClusterVersion.NEWEST, true)),
+            new ClusterChange.RoomRecorded(
+                new RoomRecord(
+                    Shortage.FULL, Shortage.NEARLY_FULL, true, Optional.of(Duration.ofSeconds(7)))),
             new ClusterChange.SnapshotBegun(SnapshotCodec.decode(head.build())),
             new ClusterChange.SnapshotImported("s", parts, new AssignmentEpoch(1)),
             new ClusterChange.SnapshotCloned("s", "t", Optional.empty(), false))

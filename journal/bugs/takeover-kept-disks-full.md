@@ -1,0 +1,38 @@
+# After a takeover on full disks, a drop made no room
+
+Id: CO16. Status: fixed.
+
+Found by: an independent test of the core at `99824313`, on real processes, and the promises' scenario `full`.
+
+## What a user saw
+
+A table filled the disks and was dropped, and the active coordinator was killed. No file node was ever away. Writes were refused until the undo was deleted by hand, and would have been for half an hour.
+
+## Cause
+
+[The fixes of OT12 and BS2](short-absence-cost-the-undo.md) had a new coordinator guess that any shortage it found came of a node's absence. Each takeover began that half hour again.
+
+## Fix
+
+The guesses are gone. What `AbsenceGrace` knows is logged as a `RoomRecord` whenever it changes: the shortage, the part of it that no absence excuses, whether nodes are away, and when the half hour began. A successor goes on from there, and so decides as its predecessor would have.
+Good news counts only after 15 s, so that a moment's improvement amid restarts neither ends a half hour nor earns a new one.
+
+The guess also covered a DataNode that is late after a power cut, which the NameNode does not know of. `MissingDataNodes` now takes blocks that have lacked copies since it first looked as the sign of that.
+
+| option | why not |
+|---|---|
+| Spare only the undo that was inherited | The tester's drop came before the takeover, so its undo is inherited |
+| Store only when the half hour began | Beside a node that is dead for good, each takeover would take an old shortage for a new one |
+| Also excuse whatever worsened while no coordinator ran | Still a guess: servers take writes without one |
+| Have storage remember absences | It takes one mechanism in the catalog and another on HDFS, whose NameNode forgets at a restart |
+| HDFS's `getLowRedundancyBlocksCount` | Tried, and the test failed. That count is renewed only when repair runs |
+
+## Tests
+
+Seen to fail without the fix: `UndoAndRoomTest.aTakeoverWithNoAbsenceLetsADropMakeRoom`, `soDoesOneAmidAnAbsenceThatBeganAfterTheShortage` and `andItSparesLaterUndoUntilTheSameHalfHourEnds`, and `HdfsRacksTest.aNewcomerMissesADataNodeWhoseRackIsBack`.
+Two tests demanded the guess, and [were replaced](../changed-checks.md).
+
+## Cost
+
+Version 10 has a new change, and format 16 of the coordinator's snapshot. Below version 10 nothing is logged, so a takeover after the node's return ends the half hour.
+An absence that begins and ends while no coordinator runs excuses nothing. Nor does a late DataNode whose rack is back, if HDFS has copied all its blocks before a coordinator looks.
