@@ -40,7 +40,6 @@ public final class Router implements AutoCloseable {
   private final ServerBatchers links = new ServerBatchers();
   private final CombiningLock turns = new CombiningLock(this::endTurn);
   private final Reminder ticks;
-  private final Runnable tickInTurn = () -> turns.take(this::tick);
 
   public Router(
       ActiveCoordinator coordinator,
@@ -139,7 +138,7 @@ public final class Router implements AutoCloseable {
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }
     if (outstanding.oldest() != null) {
-      ticks.set(tickInTurn);
+      ticks.set(() -> turns.take(this::tick));
     }
   }
 
