@@ -317,6 +317,11 @@ public final class Shard {
     return upkeep.needsFlushForReads();
   }
 
+  /** Whether a compaction is due, and waits for the first flush. Cheap. */
+  public boolean needsFlushForCompaction() {
+    return upkeep.needsFlushForCompaction();
+  }
+
   /** Whether {@link #compact} would do anything. Cheap. */
   public boolean needsCompaction() {
     return upkeep.compactionPlan() != null;

@@ -165,9 +165,14 @@ final class ShardMaintenance {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    if (isOutOfOrder()) {
-      return null;
-    }
+    return isOutOfOrder() ? null : wantedCompaction();
+  }
+
+  boolean needsFlushForCompaction() {
+    return isOutOfOrder() && wantedCompaction() != null;
+  }
+
+  private @Nullable CompactionPlan wantedCompaction() {
     List<SortedFile> all = contents.current().files();
     return contents.waste().payForACompaction(all)
         ? CompactionPlan.ofAll(all, all)

@@ -274,6 +274,10 @@ public final class HostedShard {
       hasServed = true;
     }
     opened.complete(CommandOutcome.DONE);
+    Shard shard = serving();
+    if (shard != null && shard.needsFlushForCompaction()) {
+      host.flushWanted().raise();
+    }
   }
 
   synchronized CompletableFuture<CommandOutcome> requestFlush(long request) {

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * What all the shards of one incarnation share.
  *
- * @param flushWanted raised when a command begins to wait for a flush
+ * @param flushWanted raised when a command or a compaction begins to wait for a flush
  * @param flushesObeyed counts the commands to flush that are done
  * @param filesBegun numbers the files, so that not even a second try at an open repeats a name
  */

@@ -328,6 +328,7 @@ public final class MaintenanceScheduler {
                 sight.pinsLogOffset() < end - thresholds.logBytesOf(sight.hosted().epoch(), space)
                     || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
                     || (sight.shard().needsFlushForReads() && !sight.isBehind())
+                    || sight.shard().needsFlushForCompaction()
                     || sight
                         .hosted()
                         .ledger()

@@ -41,6 +41,42 @@ class BusyShardsTest extends SnapshotTestCase {
     assertBriefPause(kind, "v");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 400})
+  void aBusyShardIsCompactedBetweenLoadsThatComeOften(int pauseMillis) {
+    run(
+        it -> {
+          var value = new byte[200_000];
+          it.cluster().simulation.random().nextBytes(value);
+          it.delayFiles(Duration.ofMillis(100));
+          var ended =
+              inBackground(
+                  it,
+                  () -> {
+                    for (int i = 0; i < 20; i++) {
+                      try (BulkLoad load = BulkLoadTest.begin(it, "t")) {
+                        load.put(copyFromUtf8("3"), "f", Q, ByteString.copyFrom(value))
+                            .put("1", "f", "q", "v")
+                            .commit();
+                      }
+                      var rested = new CompletableFuture<Boolean>();
+                      it.cluster()
+                          .simulation
+                          .driver()
+                          .after(Duration.ofMillis(pauseMillis), () -> rested.complete(true));
+                      rested.join();
+                    }
+                  });
+          while (!ended.isDone()) {
+            it.put("t", "2");
+            it.cluster().sleep(Duration.ofMillis(20));
+          }
+          ended.join();
+          assertThat(it.admin().shardSizes("t").getFirst().getStoredBytes())
+              .isLessThan(2L * value.length);
+        });
+  }
+
   @Test
   @KnownBug(id = "RV4", failsWith = "[the longest wait]")
   void soDoThoseWithTooMuchToHandOver() {
