@@ -462,3 +462,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD10, RD11 | [Two kinds of input were altered in silence](input-was-rounded-in-silence.md) | fixed |
 | RD12, RD13, RD14 | [Three failures were told wrongly](three-failures-were-told-wrongly.md) | fixed |
 | CO15 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed |
+| RD15, RD16 | [Flush notes piled up, and one that did not fit stopped a recovery in silence](flush-notes-piled-up.md) | fixed |

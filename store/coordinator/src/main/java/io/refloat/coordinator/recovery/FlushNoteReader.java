@@ -62,14 +62,17 @@ record FlushNoteReader(
         this::readNewest,
         (later, answer) -> {
           switch (answer) {
-            case CallResult.Replied(List<FileReport> reports) -> record(later, reports);
-            case CallResult.Failed(Throwable cause) -> {
-              log.warn("Cannot read the flush note of {} yet: {}", server, cause.toString());
-              trouble.accept("its flush note cannot be read: " + cause.getMessage());
-              later.after(WalFencer.RETRY.after(attempt), next -> read(next, attempt + 1));
-            }
+            case CallResult.Replied(List<FileReport> reports) -> record(later, reports, attempt);
+            case CallResult.Failed(Throwable cause) -> retry(later, cause, attempt);
           }
         });
+  }
+
+  private void retry(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, Throwable cause, int attempt) {
+    log.warn("Cannot read the flush note of {} yet: {}", server, cause.toString());
+    trouble.accept("its flush note cannot be read: " + cause.getMessage());
+    transaction.after(WalFencer.RETRY.after(attempt), next -> read(next, attempt + 1));
   }
 
   private List<FileReport> readNewest() {
@@ -103,14 +106,22 @@ record FlushNoteReader(
   }
 
   private void record(
-      Transaction<ClusterState, ClusterChange, Effect> transaction, List<FileReport> reports) {
+      Transaction<ClusterState, ClusterChange, Effect> transaction,
+      List<FileReport> reports,
+      int attempt) {
     List<FileReport> now = reports.subList(0, Math.min(reports.size(), REPORTS_PER_TURN));
-    FileReport.checkAll(now, server, transaction.state());
+    try {
+      FileReport.checkAll(now, server, transaction.state());
+    } catch (IllegalArgumentException e) {
+      retry(transaction, e, attempt);
+      return;
+    }
     now.forEach(report -> report.record(transaction, server));
     if (now.size() == reports.size()) {
       then.accept(transaction);
     } else {
-      term.engine().post(next -> record(next, reports.subList(now.size(), reports.size())));
+      term.engine()
+          .post(next -> record(next, reports.subList(now.size(), reports.size()), attempt));
     }
   }
 }

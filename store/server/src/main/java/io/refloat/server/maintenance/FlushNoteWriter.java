@@ -37,6 +37,7 @@ public final class FlushNoteWriter {
   private final HostingContext host;
   private final SharedStorage storage;
   private long lastBegun;
+  private long lastWritten;
   private long lastDeleted;
   private boolean failing;
 
@@ -67,7 +68,7 @@ public final class FlushNoteWriter {
         if (trackers().anyMatch(it -> it.hasUnnotedReports(before) && nearsLimit(it))) {
           write();
         } else if (lastDeleted < lastBegun && trackers().noneMatch(FlushTracker::dependsOnNote)) {
-          deleteAll();
+          deleteThrough(lastBegun);
         }
         failing = false;
       } catch (StorageException e) {
@@ -106,11 +107,19 @@ public final class FlushNoteWriter {
     }
     latest.forEach(FlushTracker::noted);
     host.flushWanted().raise();
+
+    // A recovery falls back on the note before, if storage loses the newest.
+    long fallback = lastWritten;
+    lastWritten = lastBegun;
+    deleteThrough(fallback - 1);
   }
 
-  /** No fence stops this, and none need: all that the notes stood in for is durably recorded. */
-  private void deleteAll() {
-    for (; lastDeleted < lastBegun; lastDeleted++) {
+  /**
+   * No fence stops this, and none need: all that the notes stood in for is durably recorded, or in
+   * a later note.
+   */
+  private void deleteThrough(long number) {
+    for (; lastDeleted < number; lastDeleted++) {
       storage.delete(pathOf(lastDeleted + 1));
     }
   }

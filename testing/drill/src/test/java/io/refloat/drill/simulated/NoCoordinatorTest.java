@@ -17,12 +17,16 @@ import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.server.checkpoint.CheckpointPolicy;
 import io.refloat.server.maintenance.FlushThresholds;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +65,43 @@ class NoCoordinatorTest {
           new CheckpointPolicy(1, Duration.ofMillis(200)),
           0,
           Timeouts.DEFAULT);
+
+  @Test
+  void aLongOutageLeavesFewNotes() {
+    run(
+        1,
+        outage -> {
+          outage.write(6 * WRITES);
+          outage.store.simulation.driver().sleep(Duration.ofSeconds(10));
+          assertThat(outage.store.storage.list(StorageLayout.FLUSH_NOTES, "", 1_000).size())
+              .isBetween(1, 2 * outage.store.servers.size());
+        });
+  }
+
+  @Test
+  void aNoteThatDoesNotFitTheRecordIsReportedAndReadAgain() {
+    run(
+        1,
+        outage -> {
+          outage.write(WRITES);
+          outage.store.servers.forEach(Member::kill);
+          FileReader sound = outage.store.storage.openFile(outage.notes().getFirst());
+          var note = RecordFilesRequest.parseFrom(sound.read(0, (int) sound.length())).toBuilder();
+          note.getChangesBuilder(0).setNumber(1_000);
+          var misfit = new StoragePath(StorageLayout.flushNote(note.getIncarnation(), 1_000));
+          try (FileWriter file = outage.store.storage.createFile(misfit)) {
+            file.write(ByteBuffer.wrap(note.build().toByteArray()));
+            file.commit();
+          }
+
+          outage.restartAll();
+          outage.store.simulation.driver().sleep(Duration.ofSeconds(20));
+
+          assertThat(outage.client.admin().check().getViolationsList())
+              .anyMatch(it -> it.endsWith("its number does not fit"));
+          outage.store.storage.delete(misfit);
+        });
+  }
 
   @Test
   void overwrittenValuesTakeNoRoomWhileACoordinatorRuns() {
@@ -240,7 +281,7 @@ class NoCoordinatorTest {
   }
 
   private interface Script {
-    void run(Outage outage) throws InterruptedException;
+    void run(Outage outage) throws Exception;
   }
 
   private static void run(long seed, Script script) {
