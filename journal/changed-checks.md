@@ -462,3 +462,6 @@ The link in `SlowStampedPutTest` now tells the server how long the upload took, 
 The waits matter beside older servers, and `ReadLeaseTest` and the coordinator's stand-in servers still check them.
 Three more tests ran with a lease and assumed it. `aReadThatOutlastsTheLeaseIsNotAnswered` is deleted, since such a read is confirmed as it arrives, which `aColdReadIsConfirmedWhileItWaitsForItsBlockButNotAfterAFence` checks on both sides of the fence.
 `repliesAreBounded` demands exactly three rows of ten, and no longer the first three, since those that are confirmed together finish in any order. `WriteTest.aWriteIsNeitherAcknowledgedNorSeenBeforeItIsDurable` holds the append back, but lets the read's confirmation pass. Nobody else has checked this change.
+## A change that reads twice (RD17)
+
+`CostlyReadTest.aChangeThatReadsTwiceWaitsForTheMemoryOfBoth` made its second read of a megabyte by `ReadTimestamp`, which now copies no value. It uses an increment, and so expects `NotACounter`. Its budget and its wait are the same. Nobody else has checked this change.

@@ -463,3 +463,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD12, RD13, RD14 | [Three failures were told wrongly](three-failures-were-told-wrongly.md) | fixed |
 | CO15 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed |
 | RD15, RD16 | [Flush notes piled up, and one that did not fit stopped a recovery in silence](flush-notes-piled-up.md) | fixed |
+| RD17 | [A change read whole values for their timestamps](timestamps-were-read-with-their-values.md) | fixed |

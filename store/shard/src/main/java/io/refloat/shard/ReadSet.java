@@ -112,7 +112,7 @@ record ReadSet(
       }
       var ahead =
           new Selection(List.of(), List.of(), 1, lead.fromMicros(), lead.throughMicros() + 1, 0);
-      var plan = new ReadPlan(ahead, expiry);
+      var plan = new ReadPlan(ahead.withAllCellsButNoValues(), expiry);
       ResultRow row = contents.row(through, key, () -> plan, MAX_BYTES_READ, scope);
       return row.more()
           ? lead.throughMicros()
@@ -123,11 +123,25 @@ record ReadSet(
 
     private List<ResultCell> newest(
         Change change, Expiry expiry, boolean isLocked, ReadScope scope) {
-      List<Column> columns = EditBuilder.columnsRead(change);
+      List<ResultCell> dated =
+          newest(change, EditBuilder.columnsDated(change), false, expiry, isLocked, scope);
+      List<ResultCell> whole =
+          newest(change, EditBuilder.columnsRead(change), true, expiry, isLocked, scope);
+      return dated.isEmpty() ? whole : ReadView.plus(dated, whole);
+    }
+
+    private List<ResultCell> newest(
+        Change change,
+        List<Column> columns,
+        boolean withValues,
+        Expiry expiry,
+        boolean isLocked,
+        ReadScope scope) {
       if (columns.isEmpty()) {
         return List.of();
       }
-      var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), expiry);
+      var selection = new Selection(List.of(), columns, 1, 0, 0, 0);
+      var plan = new ReadPlan(withValues ? selection : selection.withAllCellsButNoValues(), expiry);
       if (isLocked) {
         List<ResultCell> live =
             contents.newestInLiveTable(

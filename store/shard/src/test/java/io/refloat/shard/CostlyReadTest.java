@@ -53,6 +53,21 @@ class CostlyReadTest {
   private HostedShard shard = cluster.openEmpty();
 
   @Test
+  void aChangeNeedsNoMemoryForValuesOfWhichItTakesOnlyTheTimestamps() throws InterruptedException {
+    var mutations = new ArrayList<Mutation>();
+    for (int i = 0; i < 20; i++) {
+      shard.write("r", put("g:" + i, MEGABYTE));
+      mutations.add(new Mutation.ReadTimestamp(column("g:" + i)));
+      mutations.add(new Mutation.PutNewest(column("g:" + i), new byte[1]));
+    }
+    shard.flush();
+    Change change = cluster.change("r", null, mutations.toArray(Mutation[]::new));
+
+    assertThat(durable(shard.shard().write(change, waiting()))).isInstanceOf(Outcome.Applied.class);
+    assertThat(get(waiting()).cells()).hasSize(20).allMatch(it -> it.value().length == 1);
+  }
+
+  @Test
   void aReadHoldsNoMemoryTableWhileItWaitsForMemory() throws Exception {
     shard.write("r", put("g:a", MEGABYTE));
     Background<ResultRow> read;
@@ -85,14 +100,14 @@ class CostlyReadTest {
   void aChangeThatReadsTwiceWaitsForTheMemoryOfBoth() throws Exception {
     shard.write("r", put("g:a", MEGABYTE));
     var any = new Condition.OnCells(only("g:a"), cells -> !cells.isEmpty());
-    Change change = cluster.change("r", any, new Mutation.ReadTimestamp(column("g:a")));
+    Change change = cluster.change("r", any, new Mutation.Increment(column("g:a"), 1));
     Background<CompletableFuture<Outcome>> write;
     try (var _ = budget.reserve(Use.LARGE_READ, 4 << 20)) { // leaves room for one of the reads
       write = new Background<>(() -> shard.shard().write(change, waiting()));
       write.awaitBlocked();
     }
 
-    assertThat(durable(write.result())).isInstanceOf(Outcome.Applied.class);
+    assertThat(durable(write.result())).isInstanceOf(Outcome.NotACounter.class);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EditBuilder {
   private static final Outcome.Applied APPLIED = new Outcome.Applied(List.of());
+  private static final Comparator<Column> COLUMN_ORDER =
+      Comparator.comparing(Column::family)
+          .thenComparing(Column::qualifier, Arrays::compareUnsigned);
 
   private final Change change;
   private final Schema schema;
@@ -91,7 +95,8 @@ public final class EditBuilder {
   /**
    * Evaluates a change, or throws an {@link InvalidRequestException}.
    *
-   * @param newest the newest version of each of {@link #columnsRead} that has one
+   * @param newest the newest version of each of {@link #columnsRead} and {@link #columnsDated} that
+   *     has one
    * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
    * @param pickedVersions that the puts in place may replace
    * @param pickedTimestamp for the puts that have none, once it is rounded to the table's
@@ -136,13 +141,25 @@ public final class EditBuilder {
     for (Mutation mutation : change.mutations()) {
       if (mutation instanceof Mutation.Increment increment) {
         columns.add(increment.column());
-      } else if (mutation instanceof Mutation.PutNewest put) {
+      }
+    }
+    return columns;
+  }
+
+  /** The other columns on which it depends, of which it needs only the newest timestamp. */
+  public static List<Column> columnsDated(Change change) {
+    var columns = new TreeSet<>(COLUMN_ORDER);
+    for (Mutation mutation : change.mutations()) {
+      if (mutation instanceof Mutation.PutNewest put) {
         columns.add(put.column());
       } else if (mutation instanceof Mutation.ReadTimestamp read) {
         columns.add(read.column());
       }
     }
-    return columns;
+    if (!columns.isEmpty()) {
+      columnsRead(change).forEach(columns::remove);
+    }
+    return List.copyOf(columns);
   }
 
   public Outcome.Decided outcome() {

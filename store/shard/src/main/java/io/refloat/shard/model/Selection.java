@@ -81,6 +81,11 @@ public record Selection(
     return withAllColumnsAnd(filters.withoutLimit());
   }
 
+  /** The same with no filter or limit on columns, and with every value left out. */
+  public Selection withAllCellsButNoValues() {
+    return withAllColumnsAnd(new CellFilters(null, null, KeyRange.ALL, 0, false, true));
+  }
+
   private Selection withAllColumnsAnd(CellFilters others) {
     return new Selection(
         families,
