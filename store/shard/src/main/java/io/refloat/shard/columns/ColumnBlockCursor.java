@@ -30,6 +30,7 @@ public final class ColumnBlockCursor implements BlockCursor {
    */
   private final List<PackedLongs> values = new ArrayList<>(1);
 
+  private final DecodedBytes held = new DecodedBytes();
   private final Scratch scratch = new Scratch();
   private final StoredCell cell = new StoredCell();
   private int next;
@@ -46,16 +47,16 @@ public final class ColumnBlockCursor implements BlockCursor {
     if (rows > cells || cells > ColumnBlockBuilder.MOST_CELLS) {
       throw new CorruptDataException("a block cannot have so many rows and cells");
     }
-    rowKeys = new PackedKeys(in);
-    firstCells = new PackedLongs(in);
-    qualifiers = new PackedKeys(in);
-    forms = new PackedLongs(in);
-    timestamps = new PackedLongs(in);
-    epochs = new PackedLongs(in);
-    counters = new PackedLongs(in);
+    rowKeys = new PackedKeys(in, held);
+    firstCells = new PackedLongs(in, held);
+    qualifiers = new PackedKeys(in, held);
+    forms = new PackedLongs(in, held);
+    timestamps = new PackedLongs(in, held);
+    epochs = new PackedLongs(in, held);
+    counters = new PackedLongs(in, held);
     longValues = in.readSized();
     for (int left = in.readVarInt(); left > 0; left--) {
-      values.add(new PackedLongs(in));
+      values.add(new PackedLongs(in, held));
     }
   }
 
@@ -104,6 +105,11 @@ public final class ColumnBlockCursor implements BlockCursor {
     StoredCell found = next < 0 ? null : next();
     restart();
     return found == null ? null : found.copy();
+  }
+
+  /** The heap that it holds beside its block, which may be many times as much. */
+  public long decodedBytes() {
+    return held.total();
   }
 
   /** Makes it as if it had not moved, but keeps what it has decoded. */

@@ -22,16 +22,16 @@ final class PackedKeys {
   private int tailBytes;
   private int family;
 
-  PackedKeys(ByteReader in) {
+  PackedKeys(ByteReader in, DecodedBytes held) {
     heads = in.readVarInt();
     whole = in.readSized();
     start = whole.position();
     length = whole.remaining();
-    ends = new PackedLongs(in);
-    shapes = new PackedLongs(in);
+    ends = new PackedLongs(in, held);
+    shapes = new PackedLongs(in, held);
     countsFromPlace = in.readByte() != 0;
-    headOfKey = new PackedLongs(in);
-    tails = new PackedLongs(in);
+    headOfKey = new PackedLongs(in, held);
+    tails = new PackedLongs(in, held);
   }
 
   /** Gives the bytes of a key, until the next call. */

@@ -18,8 +18,10 @@ final class PackedLongs {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] NONE = {};
+  private static final int HEAP_PER_SEGMENT = 56;
 
   private final ByteReader unread;
+  private final DecodedBytes held;
   private final long base;
   private final boolean isConstant;
 
@@ -45,10 +47,15 @@ final class PackedLongs {
       start = in.skip(in.readVarInt());
       end = in.position();
     }
+
+    long decodedBytes() {
+      return values.length == 0 ? 0 : HEAP_PER_SEGMENT + (long) Long.BYTES * count;
+    }
   }
 
   /** Takes the column at which {@code in} stands. Eight more bytes must follow it in the array. */
-  PackedLongs(ByteReader in) {
+  PackedLongs(ByteReader in, DecodedBytes held) {
+    this.held = held;
     unread = in.readSized();
     base = unread.readSigned();
     isConstant = unread.remaining() == 0;
@@ -82,11 +89,23 @@ final class PackedLongs {
     }
     if (at.values.length == 0) {
       at.values = decode(new ByteReader(unread.array(), at.start, at.end), at.count);
+      held.add(at.decodedBytes());
+    }
+    if (segment != null && segment.equals(at.previous)) {
+      forget(segment.previous);
     }
     segment = at;
     decoded = at.values;
     decodedFrom = at.from;
     return decoded[index - decodedFrom];
+  }
+
+  /** A reader that goes forward seldom comes back. */
+  private void forget(@Nullable Segment passed) {
+    if (passed != null) {
+      held.add(-passed.decodedBytes());
+      passed.values = NONE;
+    }
   }
 
   private long[] decode(ByteReader in, int count) {

@@ -19,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class FileCursor implements CellCursor {
   private static final byte[] EMPTY_BLOCK = new RowBlockBuilder().finish();
 
+  /**
+   * Decoded columns are counted in steps of this, so that a get seldom touches the meter for them.
+   */
+  private static final int MOST_UNCOUNTED_BYTES = 32 << 10;
+
   private final SortedFile file;
   private final Function<BlockHandle, byte[]> indexes;
   private final Function<BlockHandle, byte[]> blocks;
   private final ChunkedValues values;
+  private final ReadScope scope;
+  private long countedBytes;
   private @Nullable StoredCell end;
   private CellDemand demand = CellDemand.ALL;
 
@@ -39,7 +46,9 @@ final class FileCursor implements CellCursor {
       SortedFile file,
       Function<BlockHandle, byte[]> indexes,
       Function<BlockHandle, byte[]> blocks,
-      ChunkedValues values) {
+      ChunkedValues values,
+      ReadScope scope) {
+    this.scope = scope;
     this.file = file;
     this.indexes = indexes;
     this.blocks = blocks;
@@ -59,6 +68,7 @@ final class FileCursor implements CellCursor {
 
   @Override
   public @Nullable StoredCell seek(StoredCell wanted) {
+    countDecoded();
     KeyRange range = file.ref().range();
     if (!wanted.isBeforeEndOf(range) || !demand.mayNeed(file.bounds())) {
       return null;
@@ -85,6 +95,7 @@ final class FileCursor implements CellCursor {
 
   @Override
   public @Nullable StoredCell next() {
+    countDecoded();
     StoredCell cell = demand.fromMicros() == 0 ? cells.next() : cells.nextFrom(demand.fromMicros());
     return ifInRange(cell != null ? cell : firstOfNextBlock());
   }
@@ -94,6 +105,7 @@ final class FileCursor implements CellCursor {
    */
   @Override
   public byte @Nullable [] rewindBelow(StoredCell beforeRow) {
+    countDecoded();
     path.clear();
     KeyRange range = file.ref().range();
     StoredCell key = beforeRow.isBeforeEndOf(range) ? beforeRow : StoredCell.atEndOf(range);
@@ -173,6 +185,18 @@ final class FileCursor implements CellCursor {
     }
     path.add(new RowBlockCursor(indexes.apply(entry.extent())));
     return false;
+  }
+
+  /**
+   * Before a move, where a lack of memory is like that for a block. The next block reuses the
+   * charge.
+   */
+  private void countDecoded() {
+    if (cells instanceof ColumnBlockCursor columns
+        && columns.decodedBytes() > countedBytes + MOST_UNCOUNTED_BYTES) {
+      scope.adjustCursors(columns.decodedBytes() - countedBytes);
+      countedBytes = columns.decodedBytes();
+    }
   }
 
   /** A scan in reverse enters a block twice for each row, and must not decode it each time. */

@@ -311,7 +311,7 @@ public final class SortedFile {
   private FileCursor cachedCursor(ReadScope scope) {
     var cells = new BlockReader(ref.path(), reader, cache, scope, true);
     var chunks = new BlockReader(ref.path(), reader, cache, scope, true);
-    return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks));
+    return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks), scope);
   }
 
   /** Whether its {@link #uncachedCursor} holds a large part of it from the first cell on. */
@@ -325,7 +325,8 @@ public final class SortedFile {
     cells.expectUpTo(isReadWhole() ? ref.bytes() : 0);
     var indexes = new BlockReader(ref.path(), reader, null, scope, false);
     var chunks = new BlockReader(ref.path(), reader, null, scope, true);
-    return LoadedCursor.of(ref, new FileCursor(this, indexes, cells, new ValueChunks(chunks)));
+    return LoadedCursor.of(
+        ref, new FileCursor(this, indexes, cells, new ValueChunks(chunks), scope));
   }
 
   /** Brings blocks of any kind into the cache. */

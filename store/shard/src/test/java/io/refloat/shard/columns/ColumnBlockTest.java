@@ -53,7 +53,7 @@ class ColumnBlockTest {
       new LongPacker().write(numbers, numbers.length, cuts, out);
       out.writeLong(-1);
 
-      var column = new PackedLongs(out.reader());
+      var column = new PackedLongs(out.reader(), new DecodedBytes());
       int any = random.nextInt(numbers.length);
       assertThat(column.get(any)).isEqualTo(numbers[any]);
       assertThat(IntStream.range(0, numbers.length).mapToLong(column::get).toArray())

@@ -42,6 +42,35 @@ class SortedFileTest {
   private final BlockCache cache = new BlockCache(1 << 30);
 
   @Test
+  void whatACursorKeepsOfABlockInColumnsIsCountedAndLittleInAForwardScan() {
+    List<byte[]> rows =
+        IntStream.range(0, 8_000).mapToObj(i -> ByteBuffer.allocate(8).putLong(i).array()).toList();
+    SortedFile file =
+        write(
+            FileLayout.small(64 << 10),
+            rows.stream()
+                .map(
+                    row -> {
+                      StoredCell cell = cell(row, row);
+                      long number = ByteBuffer.wrap(row).getLong() + 1;
+                      cell.setVersion(number, number, number);
+                      return cell;
+                    }));
+    var meter = MemoryMeter.unlimited(budget, MemoryBudget.Use.FLUSH);
+    CellCursor cursor = file.cursor(ReadScope.waiting(meter));
+    StoredCell cell = cursor.seek(StoredCell.beforeRow(rows.getFirst()));
+    long atFirst = meter.reservedBytes();
+
+    while (cell != null) {
+      cell = cursor.next();
+    }
+    assertThat(meter.reservedBytes() - atFirst).isLessThan(128 << 10);
+
+    rows.reversed().forEach(row -> cursor.rewindBelow(StoredCell.beforeRow(row)));
+    assertThat(meter.reservedBytes() - atFirst).isGreaterThan(128 << 10);
+  }
+
+  @Test
   void aFileOfTheFirstFormatIsStillRead() throws IOException {
     byte[] stored;
     try (var in = requireNonNull(getClass().getResourceAsStream("/format-1.sorted"))) {
