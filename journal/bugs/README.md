@@ -465,3 +465,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD15, RD16 | [Flush notes piled up, and one that did not fit stopped a recovery in silence](flush-notes-piled-up.md) | fixed |
 | RD17 | [A change read whole values for their timestamps](timestamps-were-read-with-their-values.md) | fixed |
 | RD18 | [Decoded columns were in no budget](decoded-columns-had-no-budget.md) | fixed |
+| RD19 | [Two failures far apart ended a slow backup](two-failures-ended-a-slow-backup.md) | fixed |

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CopyDispatcher {
   private static final Logger log = LoggerFactory.getLogger(CopyDispatcher.class);
-
-  /** For so long every attempt may fail, before the operation does. */
-  static final Duration PATIENCE = Duration.ofMinutes(10);
 
   /** After a failure. */
   static final Duration REST = Duration.ofSeconds(2);
@@ -54,8 +50,8 @@ final class CopyDispatcher {
   private final Map<String, BackupFile> copied = new HashMap<>();
   private long bytesLeft;
 
-  /** From the first failure until the next success. */
-  private @Nullable Deadline giveUp;
+  /** Each success renews it. */
+  private RetryAllowance retries;
 
   private record Batch(
       List<BackupFile> files, Deadline due, CompletableFuture<CopyFilesReply> reply) {
@@ -71,6 +67,7 @@ final class CopyDispatcher {
     this.network = network;
     this.environment = environment;
     this.template = template;
+    retries = new RetryAllowance(environment);
     // The largest go first, so that the servers finish together.
     files.stream()
         .sorted(Comparator.comparingLong(BackupFile::getBytes).reversed())
@@ -117,7 +114,8 @@ final class CopyDispatcher {
       bytes += files.getLast().getBytes();
     } while (!waiting.isEmpty() && bytes < wanted && files.size() < BATCH_FILES);
 
-    Duration timeout = PATIENCE.dividedBy(2).plusSeconds(2 * bytes / template.getBytesPerSecond());
+    Duration timeout =
+        RetryAllowance.WHOLE.dividedBy(2).plusSeconds(2 * bytes / template.getBytesPerSecond());
     return ask(server, files, Deadline.after(environment, timeout));
   }
 
@@ -135,7 +133,7 @@ final class CopyDispatcher {
       case SUCCESS -> {
         batch.reply().resultNow().getFilesList().forEach(it -> copied.put(it.getPath(), it));
         bytesLeft -= bytesOf(batch.files());
-        giveUp = null;
+        retries = new RetryAllowance(environment);
         return true;
       }
       case FAILED -> {
@@ -156,8 +154,8 @@ final class CopyDispatcher {
 
   private void failed(Address server, Status status) {
     String why = "the server at " + server + " cannot copy: " + status.getDescription();
-    giveUp = giveUp == null ? Deadline.after(environment, PATIENCE) : giveUp;
-    if (status.getCode() == Status.Code.FAILED_PRECONDITION || giveUp.hasPassed()) {
+    if (status.getCode() == Status.Code.FAILED_PRECONDITION
+        || retries.isSpentByFailure(status.getCode() == Status.Code.DEADLINE_EXCEEDED)) {
       throw new BackupException(why);
     }
     failures.merge(server, 1, Integer::sum);

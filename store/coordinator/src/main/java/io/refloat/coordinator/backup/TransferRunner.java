@@ -8,7 +8,6 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.gc.UnreferencedFileScan;
 import io.refloat.coordinator.state.Transfer;
-import io.refloat.environment.Deadline;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.ProcedureId;
 import java.io.IOException;
@@ -119,7 +118,7 @@ public final class TransferRunner {
 
   /** Returns why it failed, or nothing. A place that has never answered gets no second try. */
   private String attempt(TransferContext context) throws InterruptedException {
-    Deadline giveUp = null;
+    var retries = new RetryAllowance(term.environment());
     while (true) {
       try (BackupRepository repository = context.order().where().open()) {
         if (context.order().restore()) {
@@ -132,9 +131,9 @@ public final class TransferRunner {
         // This throws again if the operation or the term is over.
         Transfer.Stage stage = context.onCore((_, now) -> now.stage());
         log.warn("Operation {} cannot use {}", context.operation(), context.order().where(), e);
-        giveUp =
-            giveUp == null ? Deadline.after(term.environment(), CopyDispatcher.PATIENCE) : giveUp;
-        if (!BackupException.mayPass(e) || stage == Transfer.Stage.NEW || giveUp.hasPassed()) {
+        if (!BackupException.mayPass(e)
+            || stage == Transfer.Stage.NEW
+            || retries.isSpentByFailure(false)) {
           return BackupException.describe(e);
         }
         term.environment().sleep(CopyDispatcher.REST);

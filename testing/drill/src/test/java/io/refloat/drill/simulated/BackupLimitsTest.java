@@ -13,6 +13,7 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import java.nio.file.Files;
@@ -33,6 +34,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What backups and restores may take of a cluster's memory, disks and time. */
 class BackupLimitsTest {
   @TempDir Path where;
+
+  @Test
+  void twoFailuresFarApartDoNotEndASlowBackup() {
+    PlainCluster.run(
+        cluster -> {
+          Admin admin = fill(cluster, "t", 1, 24, 1 << 20);
+          admin.run(OperationRequest.compactTable("t"));
+          long id = admin.submit(backUp().withCopyRate(16 << 10));
+          var failures = new AtomicInteger();
+          for (int minutes : List.of(1, 15)) {
+            cluster.sleep(Duration.ofMinutes(minutes));
+            cluster.serverFaults =
+                (call, name) -> {
+                  if (call == Faults.Call.READ_FILE
+                      && name.startsWith(StorageLayout.SORTED_FILES)) {
+                    cluster.serverFaults = Faults.NONE;
+                    failures.incrementAndGet();
+                    throw new StorageException(
+                        StorageException.Reason.UNAVAILABLE, "no copy answers");
+                  }
+                  return Faults.Fate.PROMPT;
+                };
+          }
+
+          assertThat(admin.await(id).getState()).isEqualTo(Operation.State.COMPLETED);
+          assertThat(failures).hasValue(2);
+        });
+  }
 
   @Test
   void copiesThatHangInSeveralPlacesHoldUpNoOtherPlace() {
