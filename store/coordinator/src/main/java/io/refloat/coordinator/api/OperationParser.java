@@ -61,7 +61,6 @@ import java.util.stream.Stream;
 /** Turns requests into operations, refusing those that are wrong whatever the cluster's state. */
 final class OperationParser {
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*+");
-  private static final Pattern FAMILY_NAME = Pattern.compile("[\\w.-]++");
   private static final Pattern CLAIMED_NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final int MAX_TOKEN_LENGTH = 256;
   private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
@@ -290,9 +289,8 @@ final class OperationParser {
         "rack", name, RackNames.VALID, "'_', (not first) '-' or '.', and a '/' after its zone");
   }
 
-  /** As in Bigtable, a family's name may begin with any of its characters. */
   private static String familyName(String name) {
-    return checked("family", name, FAMILY_NAME, "'_', '-' or '.'");
+    return checked("family", name, FamilyDescriptor.NAME, "'_', '-' or '.'");
   }
 
   private static String checked(String of, String name, Pattern valid, String signs) {

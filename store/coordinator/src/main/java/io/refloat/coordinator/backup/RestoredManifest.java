@@ -9,6 +9,7 @@ import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.SnapshotHead;
 import io.refloat.coordinator.state.SnapshotPart;
 import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.backup.BackupFile;
 import io.refloat.protocol.backup.BackupManifest;
@@ -23,13 +24,17 @@ import java.util.Map;
  * core must never be handed a change that it cannot apply, so all of it is judged here first.
  */
 record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<BackupFile> files) {
-  /** Leaves room for every later epoch. */
+  /**
+   * Leaves room for every later epoch. The limit rises with the time, or a cluster that had
+   * restored a backup at the limit would make backups beyond it.
+   */
   private static final long HIGHEST_EPOCH = Long.MAX_VALUE / 2;
 
   /** Throws a {@link BackupException} if no table can be made of it. */
-  static RestoredManifest of(BackupManifest manifest, String snapshot, AssignmentEpoch folder) {
+  static RestoredManifest of(
+      BackupManifest manifest, String snapshot, AssignmentEpoch folder, long wallMicros) {
     long latest = manifest.getLatestEpoch();
-    require(latest >= 0 && latest <= HIGHEST_EPOCH, "its epoch is out of range");
+    require(latest >= 0 && latest <= HIGHEST_EPOCH + wallMicros, "its epoch is out of range");
     var byOldPath = new LinkedHashMap<String, BackupFile>();
     for (BackupFile file : manifest.getFilesList()) {
       String path = StorageLayout.sortedFile(folder.value(), byOldPath.size());
@@ -51,6 +56,7 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
       throw new BackupException("the backup is damaged: " + e.getMessage(), e);
     }
     require(head.isOfWholeTable() && !head.isForUndo(), "it is not of a whole table");
+    require(head.schema().families().size() <= Limits.MAX_FAMILIES, "it has too many families");
     var ids = new HashSet<Integer>();
     var names = new HashSet<String>();
     for (FamilyDescriptor it : head.schema().families()) {
@@ -60,8 +66,16 @@ record RestoredManifest(SnapshotHead head, List<StoredSnapshotPart> parts, List<
               && ids.add(it.id())
               && names.add(it.name()),
           "its families contradict each other");
+      require(isWithinLimits(it), "a family has an impossible name or limit");
     }
     return head;
+  }
+
+  private static boolean isWithinLimits(FamilyDescriptor family) {
+    return family.name().length() <= Limits.MAX_NAME_LENGTH
+        && FamilyDescriptor.NAME.matcher(family.name()).matches()
+        && family.maxVersions() >= 1
+        && family.maxAgeMicros() >= 0;
   }
 
   /** A locator means nothing in another cluster, or worse, means some other file. */

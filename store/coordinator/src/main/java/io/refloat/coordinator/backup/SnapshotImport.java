@@ -26,8 +26,10 @@ record SnapshotImport(TransferContext context, BackupRepository repository, Room
     Transfer known = context.onCore((_, now) -> now);
     BackupId id = known.attempt().isEmpty() ? find() : context.idOf(known);
     BackupManifest manifest = repository.manifest(id);
+    long wallMicros = context.term().environment().wallMicros();
     // Before its epoch is believed.
-    var unplaced = RestoredManifest.of(manifest, context.order().snapshot(), AssignmentEpoch.NONE);
+    var unplaced =
+        RestoredManifest.of(manifest, context.order().snapshot(), AssignmentEpoch.NONE, wallMicros);
     long bytes = CopyDispatcher.bytesOf(unplaced.files());
     AssignmentEpoch epoch =
         context
@@ -37,7 +39,7 @@ record SnapshotImport(TransferContext context, BackupRepository repository, Room
                         ? now.claiming(bytes).withAttempt(id.attempt(), admit(state, manifest))
                         : now.claiming(bytes))
             .epoch();
-    var restored = RestoredManifest.of(manifest, context.order().snapshot(), epoch);
+    var restored = RestoredManifest.of(manifest, context.order().snapshot(), epoch, wallMicros);
     context.copy(id, restored.files());
     record(restored.head(), restored.parts(), epoch);
   }

@@ -4,6 +4,7 @@ import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.InheritedSteps;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,9 @@ public record FamilyDescriptor(
     long maxAgeMicros,
     List<FormerLimitsDescriptor> former,
     List<ReturnedRowsDescriptor> returned) {
+  /** As in Bigtable, a name may begin with any of its characters. */
+  public static final Pattern NAME = Pattern.compile("[\\w.-]++");
+
   public FamilyDescriptor(
       int id,
       String name,

@@ -31,7 +31,7 @@ public final class BackupManifestFuzz implements FuzzTarget {
     try {
       BackupManifest manifest = BackupManifest.parseFrom(input);
       epoch = new AssignmentEpoch(manifest.getLatestEpoch() + 1);
-      restored = RestoredManifest.of(manifest, "s", epoch);
+      restored = RestoredManifest.of(manifest, "s", epoch, 0);
     } catch (InvalidProtocolBufferException | BackupException _) {
       return;
     }
@@ -66,7 +66,7 @@ public final class BackupManifestFuzz implements FuzzTarget {
     manifest
         .getPartsBuilderList()
         .forEach(it -> it.addFilesBuilder().setPath("a").setBytes(100).setLoadEpoch(3));
-    var _ = RestoredManifest.of(manifest.build(), "s", AssignmentEpoch.NONE);
+    var _ = RestoredManifest.of(manifest.build(), "s", AssignmentEpoch.NONE, 0);
     var seeds = new ArrayList<>(Samples.of(BackupManifest.getDefaultInstance()));
     seeds.add(manifest.build().toByteArray());
     return seeds;
