@@ -19,25 +19,37 @@ final class RequestMemory {
   private final long sharedBytes;
   private final long mostForOne;
 
+  /** Takes what does not fit, in place of an overdraft. */
+  private final @Nullable RequestMemory overflow;
+
   // Guarded by this.
   private long usedBytes;
   private boolean overdrawn;
-  private final Map<AccessRole, RequestMemory> ofQuestions = new EnumMap<>(AccessRole.class);
+  private final Map<AccessRole, RequestMemory> parts = new EnumMap<>(AccessRole.class);
 
   RequestMemory(long heapBytes) {
-    sharedBytes = heapBytes / 8;
-    mostForOne = Math.max(heapBytes / 10, LARGEST_CHANGE_BYTES);
+    this(heapBytes / 8, Math.max(heapBytes / 10, LARGEST_CHANGE_BYTES), null);
+  }
+
+  private RequestMemory(long sharedBytes, long mostForOne, @Nullable RequestMemory overflow) {
+    this.sharedBytes = sharedBytes;
+    this.mostForOne = mostForOne;
+    this.overflow = overflow;
   }
 
   /**
    * Questions have a thirty-second of the heap for each role, so that held ones keep nothing else
+   * out. Nodes have as much to themselves, and share the rest, so that clients cannot keep them
    * out.
    */
   synchronized RequestMemory partFor(MethodDescriptor<?, ?> method) {
+    AccessRole role = AccessPolicy.leastRoleFor(method.getFullMethodName());
+    if (role == AccessRole.NODE) {
+      return parts.computeIfAbsent(
+          role, unused -> new RequestMemory(sharedBytes / 4, mostForOne, this));
+    }
     return RequestLimit.of(method).isOfQuestion()
-        ? ofQuestions.computeIfAbsent(
-            AccessPolicy.leastRoleFor(method.getFullMethodName()),
-            role -> new RequestMemory(2 * sharedBytes))
+        ? parts.computeIfAbsent(role, unused -> new RequestMemory(2 * sharedBytes))
         : this;
   }
 
@@ -50,6 +62,9 @@ final class RequestMemory {
     if (usedBytes + bytes <= sharedBytes) {
       return share(bytes);
     }
+    if (overflow != null) {
+      return overflow.tryReserve(bytes);
+    }
     if (overdrawn) {
       return null;
     }
@@ -59,7 +74,10 @@ final class RequestMemory {
 
   /** The same for a generous guess, which must leave room for requests that have been measured. */
   synchronized @Nullable Runnable tryReserveGuess(long bytes) {
-    return usedBytes + bytes <= sharedBytes / 2 ? share(bytes) : null;
+    if (usedBytes + bytes <= sharedBytes / 2) {
+      return share(bytes);
+    }
+    return overflow == null ? null : overflow.tryReserveGuess(bytes);
   }
 
   private Runnable share(long bytes) {

@@ -50,6 +50,23 @@ class RequestScreenTest {
           counting(counting(new Routes(), DataGrpc.getWriteMethod()), AdminGrpc.getSubmitMethod()));
 
   @Test
+  void clientsWhoFillThePortsMemoryLeaveRoomForNodes() {
+    var memory = new RequestMemory(SMALLEST_HEAP);
+    RequestMemory ofClients = memory.partFor(DataGrpc.getScanMethod());
+    assertThat(ofClients.tryReserve(SMALLEST_HEAP / 8)).isNotNull();
+    assertThat(ofClients.tryReserve(1)).isNotNull();
+    assertThat(ofClients.tryReserve(1)).isNull();
+    var heartbeat =
+        HeartbeatRequest.newBuilder()
+            .addAllLoads(Collections.nCopies(2_000, ShardLoad.getDefaultInstance()))
+            .build();
+
+    var screen = RequestScreen.of(MembershipGrpc.getHeartbeatMethod(), memory);
+
+    assertThat(screen.parse(heartbeat.toByteString()).request().get()).isEqualTo(heartbeat);
+  }
+
+  @Test
   void tinyItemsAreCountedBeforeTheyBecomeObjectsWhereverTheyHide() {
     var nested = Change.newBuilder().addAllMutations(many(Mutation.getDefaultInstance()));
     var unknown = UnknownFieldSet.Field.newBuilder();
