@@ -89,7 +89,7 @@ public record CertificateAuthority(Path root) {
     return root.resolve(OWN_FOLDER).resolve(TlsFiles.AUTHORITIES);
   }
 
-  private Path ownKey() {
+  Path ownKey() {
     return root.resolve(OWN_FOLDER).resolve("ca.key");
   }
 

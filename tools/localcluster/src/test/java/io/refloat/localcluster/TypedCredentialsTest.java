@@ -16,10 +16,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder of credentials whose files people have typed or pasted. */
@@ -33,6 +41,36 @@ class TypedCredentialsTest {
     CertificateAuthority.create(root, List.of(), Duration.ofDays(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "refloat-node,true,true",
+    "REFLOAT-NODE,true,true",
+    "a.example,true,false",
+    "refloat-node,false,false"
+  })
+  void aRenewalIsTakenUpOnlyIfOtherNodesWouldAcceptIt(String host, boolean mayCall, boolean isFit)
+      throws Exception {
+    TlsCredentials running = TlsCredentials.read(folder());
+    var draft =
+        new JcaX509v3CertificateBuilder(TlsFiles.read(folder()).chain().getFirst())
+            .replaceExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(GeneralName.dNSName, host)));
+    if (!mayCall) {
+      draft.replaceExtension(
+          Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth));
+    }
+    var signer =
+        new JcaContentSignerBuilder("SHA256withECDSA")
+            .build(TlsFiles.readKey(new CertificateAuthority(root).ownKey()));
+    replaceCertificate(draft.build(signer).getEncoded());
+
+    running.look();
+
+    assertThat(running.hasTroubleWith(Part.CERTIFICATE)).isEqualTo(!isFit);
+  }
+
   @Test
   void aRenewalWithOneWrongLetterIsNotTakenUp() throws IOException, GeneralSecurityException {
     TlsCredentials running = TlsCredentials.read(folder());
@@ -40,10 +78,7 @@ class TypedCredentialsTest {
     new CertificateAuthority(root).issue(running.holder(), List.of(), Duration.ofHours(1));
     byte[] signed = TlsFiles.read(folder()).chain().getFirst().getEncoded();
     signed[signed.length - 1]++;
-    Files.writeString(
-        folder().resolve(TlsFiles.CERTIFICATE),
-        "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
-            .formatted(Base64.getMimeEncoder().encodeToString(signed)));
+    replaceCertificate(signed);
 
     running.look();
 
@@ -149,6 +184,13 @@ class TypedCredentialsTest {
     }
 
     assertThat(TlsFiles.read(folder())).isEqualTo(plain);
+  }
+
+  private void replaceCertificate(byte[] signed) throws IOException {
+    Files.writeString(
+        folder().resolve(TlsFiles.CERTIFICATE),
+        "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+            .formatted(Base64.getMimeEncoder().encodeToString(signed)));
   }
 
   private Path folder() {

@@ -134,6 +134,7 @@ public final class TlsCredentials {
     if (files.holder().role() != holder().role()) {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }
+    files.requireUsesOf(latest.files, folder);
     if (!files.holder().equals(holder())) {
       list.requireWithout(files.holder().name(), folder);
     }

@@ -2,6 +2,7 @@ package io.refloat.protocol.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import io.grpc.util.CertificateUtils;
 import io.refloat.protocol.text.TextLines;
 import java.io.ByteArrayInputStream;
@@ -12,10 +13,14 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +37,11 @@ public record TlsFiles(
 
   /** Plain text, with a name on each line. A folder need not have it. */
   public static final String REVOKED = "revoked.txt";
+
+  // As RFC 5280 numbers them.
+  private static final String SERVER_AUTH = "1.3.6.1.5.5.7.3.1";
+  private static final String CLIENT_AUTH = "1.3.6.1.5.5.7.3.2";
+  private static final int DNS_NAME = 2;
 
   /** Throws {@link IllegalArgumentException}, with what is wrong, unless they can be used now. */
   public static TlsFiles read(Path folder) {
@@ -98,6 +108,41 @@ public record TlsFiles(
     if (start.isAfter(Instant.now())) {
       throw unusable(folder, "the certificate is not valid until " + start);
     }
+  }
+
+  /** For a renewal, which must pass every handshake that the certificate before it does. */
+  void requireUsesOf(TlsFiles before, Path folder) {
+    try {
+      Set<String> lacking = Sets.difference(before.uses(), uses());
+      if (!lacking.isEmpty()) {
+        throw unusable(folder, "the certificate lacks " + String.join(" and ", lacking));
+      }
+    } catch (CertificateParsingException e) {
+      throw unusable(folder, e.toString());
+    }
+  }
+
+  /** What peers look for in this holder's certificate, and find. */
+  private Set<String> uses() throws CertificateParsingException {
+    List<String> purposes = chain.get(0).getExtendedKeyUsage();
+    Collection<List<?>> names = chain.get(0).getSubjectAlternativeNames();
+    boolean listens = holder().role() == AccessRole.NODE;
+    var uses = new TreeSet<String>();
+    if (purposes == null || purposes.contains(CLIENT_AUTH)) {
+      uses.add("the usage clientAuth");
+    }
+    if (listens && (purposes == null || purposes.contains(SERVER_AUTH))) {
+      uses.add("the usage serverAuth");
+    }
+    if (listens && names != null && names.stream().anyMatch(TlsFiles::isNameOfNodes)) {
+      uses.add("the DNS name " + TlsCredentials.NODE_HOST_NAME);
+    }
+    return uses;
+  }
+
+  private static boolean isNameOfNodes(List<?> kindAndName) {
+    return kindAndName.get(0).equals(DNS_NAME)
+        && TlsCredentials.NODE_HOST_NAME.equalsIgnoreCase(String.valueOf(kindAndName.get(1)));
   }
 
   private static boolean isSignedByAnyOf(List<X509Certificate> signers, X509Certificate signed) {
