@@ -469,3 +469,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD20 | [A restore made tables that could not have been created](restored-manifest-had-no-limits.md) | fixed |
 | RD21 | [Clients' requests could take all the memory for nodes' calls](clients-took-the-memory-of-nodes-calls.md) | fixed |
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
+| RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |

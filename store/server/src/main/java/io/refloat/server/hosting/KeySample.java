@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import com.google.common.hash.Hashing;
+import io.refloat.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +32,8 @@ final class KeySample {
             ? count - 1
             : Math.floorMod(Hashing.murmur3_128().hashLong(count).asLong(), count);
     if (slot < KEYS) {
-      keep((int) slot, key.clone());
+      // A scan's start may be longer than any boundary.
+      keep((int) slot, Arrays.copyOf(key, Math.min(key.length, Limits.MAX_ROW_KEY_BYTES)));
     }
   }
 
