@@ -470,3 +470,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD21 | [Clients' requests could take all the memory for nodes' calls](clients-took-the-memory-of-nodes-calls.md) | fixed |
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
+| RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |

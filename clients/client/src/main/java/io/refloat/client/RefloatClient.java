@@ -105,8 +105,13 @@ public final class RefloatClient implements AutoCloseable {
 
   /** Begins a bulk load, which needs the role {@code admin}. The caller must close it. */
   public BulkLoad beginBulkLoad(String table) {
-    return new BulkLoad(
-        admin, network, environment, admin.submit(OperationRequest.stageFiles(table)), true);
+    long id = admin.submit(OperationRequest.stageFiles(table));
+    try {
+      return new BulkLoad(admin, network, environment, id, true);
+    } catch (RuntimeException e) {
+      admin.tryToCancel(id);
+      throw e;
+    }
   }
 
   /** Takes part in the bulk load with that {@linkplain BulkLoad#id id}. */

@@ -4,22 +4,30 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
 import io.refloat.client.Cells;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
 import io.refloat.drill.stage.Session;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.bulkload.StagingGrpc;
 import io.refloat.protocol.table.Granularity;
+import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.StoragePath;
+import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +100,62 @@ class BulkLoadTest extends SnapshotTestCase {
 
   private static List<Row> allVersions(Session session, String table) {
     return session.table(table).scan(Scan.all().select(Cells.NEWEST.versions(9))).stream().toList();
+  }
+
+  @Test
+  void aLoadOutlastsLongPausesOfEveryCoordinatorAndLeapsOfItsClock() {
+    run(
+        session -> {
+          Links links = session.cluster().simulation.links();
+          String client = session.cluster().simulation.driver().host();
+          SimulatedNode coordinator = session.cluster().node(PlainCluster.COORDINATOR.host());
+          try (BulkLoad load = begin(session, "t")) {
+            load.put("2", "f", "q", "v").writeFiles();
+            for (int seconds : List.of(70, 95, 300)) {
+              coordinator.pause();
+              links.cut(client, coordinator.host());
+              session.cluster().sleep(Duration.ofSeconds(seconds));
+              coordinator.resume();
+              // Its timers run before it hears the client again.
+              session.cluster().sleep(Duration.ofMillis(100));
+              links.heal();
+              session.cluster().sleep(Duration.ofSeconds(20));
+              assertThat(Admin.hasEnded(session.admin().operation(load.id())))
+                  .as("ended by a pause")
+                  .isFalse();
+            }
+            coordinator.leap(Duration.ofMinutes(2));
+            session.cluster().sleep(Duration.ofSeconds(20));
+            load.commit();
+          }
+          assertThat(session.rows("t")).contains("2");
+        });
+  }
+
+  @Test
+  void aLoadThatFailsToBeginIsCancelled() {
+    run(
+        session -> {
+          SimulatedNode node = session.cluster().simulation.driver();
+          InvocationHandler failingRenewals =
+              (_, method, given) ->
+                  method.getName().equals("call")
+                          && List.of(given).contains(StagingGrpc.getRenewMethod())
+                      ? CompletableFuture.failedFuture(Status.INTERNAL.asRuntimeException())
+                      : method.invoke(node.network(), given);
+          var network = Reflection.newProxy(Network.class, failingRenewals);
+          var client =
+              RefloatClient.connect(
+                  List.of(PlainCluster.COORDINATOR),
+                  ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)),
+                  network,
+                  node);
+
+          assertThatThrownBy(() -> client.beginBulkLoad("t")).isInstanceOf(RefloatException.class);
+
+          session.cluster().sleep(Duration.ofSeconds(1));
+          assertThat(session.admin().operations(true)).isEmpty();
+        });
   }
 
   @Test
