@@ -471,3 +471,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
 | RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |
+| RD25 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | fixed |

@@ -29,6 +29,7 @@ public final class FaultyDisk implements Disk {
   private volatile int sparedReadBytes = -1;
   private volatile boolean full;
   private volatile boolean failingSyncs;
+  private volatile boolean failingReads;
 
   /** Every call waits from now until {@link #heal}. */
   public void hang() {
@@ -52,6 +53,14 @@ public final class FaultyDisk implements Disk {
 
   public void failSyncs() {
     failingSyncs = true;
+  }
+
+  /**
+   * As with bad sectors: no copy can be read, but the probe passes. It stays so through {@link
+   * #heal}.
+   */
+  public void failReads(boolean failing) {
+    failingReads = failing;
   }
 
   public void heal() {
@@ -87,6 +96,9 @@ public final class FaultyDisk implements Disk {
   public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
     if (into.remaining() > sparedReadBytes) {
       awaitAwake(file);
+    }
+    if (failingReads && !file.equals(probe)) {
+      throw new IOException("Input/output error");
     }
     return Disk.super.read(file, into, offset);
   }

@@ -33,6 +33,20 @@ class FenceFaultsTest extends FaultScenario {
    * Hazards 15 and 33: a hung node blocks no fence, and the writer is not acknowledged after it.
    */
   @Test
+  void copiesThatCannotBeReadCountAsDamaged() throws Exception {
+    LocalFileService service = start(4, 1);
+    List<LocalNode> holders = service.holders(abandonLog(service, 10));
+    holders.forEach(LocalNode::close);
+    holders.forEach(node -> node.disk().failReads(true));
+    holders.forEach(LocalNode::start);
+    assertFails(CORRUPT, () -> service.connect().fenceLog(PATH));
+
+    holders.getFirst().disk().failReads(false);
+
+    assertFencesAt(service.connect(), 10);
+  }
+
+  @Test
   void aFenceGoesAheadWithoutAHungNode() throws Exception {
     LocalFileService service = start(4, 1);
     LogWriter writer = service.connect().createLog(PATH);
