@@ -8,6 +8,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.environment.VersionRange;
+import io.refloat.fileservice.Halts;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.CatalogNode;
 import io.refloat.fileservice.catalog.CatalogSettings;
@@ -20,6 +21,8 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.storage.StorageNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +37,22 @@ class StorageUpgradeTest {
 
   @TempDir Path ofMember;
   @TempDir Path ofFileNode;
+
+  @Test
+  void anOlderMemberStopsAlsoIfOnlyItsLogHasTheNewVersion() throws IOException {
+    run(NEW, OLD);
+    byte[] recordOfOld = Files.readAllBytes(ofMember.resolve("format"));
+    run(NEW, NEW);
+    Files.write(ofMember.resolve("format"), recordOfOld);
+
+    var halts = new Halts();
+    try (Network old = network(OLD);
+        var _ = halts.watch(() -> startMember(old))) {
+      await()
+          .atMost(LocalCatalog.PATIENCE)
+          .until(() -> halts.reasons().stream().anyMatch(it -> it.contains("is too old")));
+    }
+  }
 
   @Test
   void anOlderBuildMayReturnUntilTheNewVersionIsActivated() {

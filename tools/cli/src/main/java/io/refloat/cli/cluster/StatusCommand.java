@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -334,8 +335,22 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
-        layoutWarnings(all, catalog),
+        Stream.concat(
+                buildWarnings(all, status.map(ClusterStatus::getClusterVersion).orElse(0)),
+                layoutWarnings(all, catalog).stream())
+            .toList(),
         view.console().orElse(null));
+  }
+
+  /** A standby that slept through the finalizing looks live, and can never take over. */
+  private static Stream<String> buildWarnings(List<NodeStatus> nodes, int activeVersion) {
+    return nodes.stream()
+        .filter(
+            it -> Objects.requireNonNullElse(it.build().version(), activeVersion) < activeVersion)
+        .map(
+            it ->
+                "%s is too old for cluster version %d, and is of no use until it runs a newer build"
+                    .formatted(it.name(), activeVersion));
   }
 
   private static List<String> layoutWarnings(

@@ -2,8 +2,10 @@ package io.refloat.fileservice.catalog.raft;
 
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.VersionGate;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.MemberDiskStatus;
 import io.refloat.fileservice.catalog.disk.RaftPosition;
@@ -187,6 +189,8 @@ public final class RaftMember implements GroupView, AutoCloseable {
           while (!closed) {
             runRatis(lead);
           }
+        } catch (BuildTooOldException e) {
+          throw e;
         } catch (IOException | RuntimeException e) {
           onFailure.accept(e);
           log.error("Catalog member {} has failed, and will rejoin", peers.self(), e);
@@ -310,8 +314,11 @@ public final class RaftMember implements GroupView, AutoCloseable {
     if (running.catalogId() != 0) {
       network.bindTo(running.catalogId());
       disk.markAs(running.catalogId());
-      // A build that lacks the version is turned away by the other members.
-      network.version().learn(running.clusterVersion());
+      ClusterVersion active = running.clusterVersion();
+      VersionGate gate = network.version();
+      if (!gate.learn(active) && active.isAfter(gate.supported().newest())) {
+        throw new BuildTooOldException(gate.supported().mismatch("this node", active));
+      }
       disk.recordVersion();
     }
   }
@@ -330,6 +337,13 @@ public final class RaftMember implements GroupView, AutoCloseable {
         disk.inspect();
       }
       handover.unlock();
+    }
+  }
+
+  /** Ends the process, since this build would misapply the log again after a rejoin. */
+  private static final class BuildTooOldException extends IllegalStateException {
+    BuildTooOldException(String message) {
+      super(message);
     }
   }
 }
