@@ -59,6 +59,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
 - [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
 - [A new user follows the manual at version 8](new-user-at-version-8.md)
+- [The leads at version 8, and what came of them](leads-at-version-8.md)
 
 ## Where each stage of the work ended
 
