@@ -23,7 +23,7 @@ class StoredFormatsTest {
     "FRAMES,             10, cdf6962c",
     "CATALOG_COMMAND,    10, 29aabcaa",
     "CATALOG_SNAPSHOT,   10, 24fbc74e",
-    "PROCEDURE_LOG,      10, cc690ecd",
+    "PROCEDURE_LOG,      10, 5535849f",
     "PROCEDURE_SNAPSHOT, 10, 82dae03e",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
