@@ -30,6 +30,27 @@ class LaggingWritersTest {
   private static final Duration LIMIT = ofMinutes(3);
 
   @Test
+  void aSlowWritersPutOutlastsLimitsThatComeAndGoOverAnExpiredVersion() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          cluster.putAged("r", ofHours(2));
+          Table table = cluster.machines.client.table("t");
+          String column =
+              table.get("r").orElseThrow().cells().getFirst().qualifier().toStringUtf8();
+          cluster.limitAge(ofHours(1));
+          assertThat(cluster.has("r")).isFalse();
+          cluster.limitAge(Duration.ZERO);
+          putFromBehind(cluster, List.of("r"), column);
+          cluster.limitAge(ofHours(1));
+          assertThat(cluster.has("r")).isTrue();
+          cluster.limitAge(Duration.ZERO);
+
+          assertThat(cluster.has("r")).as("with no limit").isTrue();
+        });
+  }
+
+  @Test
   void aFirstLimitGoesByTheWritersClockThoughTheOperatorsIsAheadToo() {
     run(
         Duration.ZERO,
