@@ -71,7 +71,7 @@ final class HorizonKeeper {
   private volatile Logged logged;
   private volatile TimeSteps steps;
 
-  /** By family id: the last horizon of the puts that no lag reaches. */
+  /** By family id: the last horizon of the rows that no lag reaches. */
   private final Map<Integer, Long> besideLags = new ConcurrentHashMap<>();
 
   /** Its cells may come from a release that hid them without logging anything. */
@@ -270,7 +270,7 @@ final class HorizonKeeper {
   }
 
   /**
-   * Whether a lag holds the family's limit back, and the other puts are due a horizon. After a
+   * Whether a lag holds the family's limit back, and the other rows are due a horizon. After a
    * raised limit, that lies below the last.
    */
   private boolean isHeldUp(FamilySpec family, ClusterInstant time) {
@@ -281,7 +281,7 @@ final class HorizonKeeper {
 
   /**
    * The time hides cells by one limit for the whole shard, which waits for its slowest writer. So
-   * the cells of all other writers are hidden by horizons alone.
+   * the cells of all other rows are hidden by horizons alone.
    */
   private void raiseBesideLags() {
     if (edits.isStopped()) {
@@ -292,26 +292,16 @@ final class HorizonKeeper {
     for (FamilySpec family : families) {
       if (isHeldUp(family, time)) {
         long due = family.oldestKeptWithoutLags(time);
-        List<Horizon> raised = horizonsBeside(family.lagsInForce(time), family.id(), due);
+        List<Horizon> raised =
+            family.rowsWithoutLags(range, time).stream()
+                .map(rows -> new Horizon(family.id(), rows, edits.next(), due))
+                .toList();
         if (!raised.isEmpty()) {
           log(new Horizons(raised), logged.coveredBelow());
         }
         besideLags.put(family.id(), due);
       }
     }
-  }
-
-  private List<Horizon> horizonsBeside(List<WriterLag> lags, int family, long oldestKept) {
-    List<KeyRange> parts = List.of(range);
-    for (WriterLag lag : lags) {
-      if (!lag.marksPuts()) {
-        parts = parts.stream().flatMap(it -> it.without(lag.rows())).toList();
-      }
-    }
-    boolean sparesMarked = lags.stream().anyMatch(WriterLag::marksPuts);
-    return parts.stream()
-        .map(rows -> new Horizon(family, rows, edits.next(), oldestKept, sparesMarked))
-        .toList();
   }
 
   private void log(Horizons added, Map<Integer, Long> covered) {

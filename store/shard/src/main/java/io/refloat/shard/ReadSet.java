@@ -197,8 +197,7 @@ record ReadSet(
       ReadSet read, Selection selection, boolean mayHaveMore, Set<String> familiesWithMore) {
     /** What would be read now, or null if only a new read can tell. */
     @Nullable ReadSet at(Expiry present, byte[] row) {
-      if (!present.differsOnlyInTime(read.expiry())
-          || present.mayUncoverSince(read.expiry(), row)) {
+      if (!present.differsOnlyInTime(read.expiry())) {
         return null;
       }
       Predicate<ResultCell> spared =
@@ -207,8 +206,7 @@ record ReadSet(
                   read.expiry(),
                   row,
                   present.schema().named(it.column().family()).id(),
-                  it.timestampMicros(),
-                  it.fromBehind());
+                  it.timestampMicros());
       Predicate<ResultCell> kept =
           it ->
               spared.test(it)

@@ -289,9 +289,6 @@ final class WritePath {
         new EditBuilder(change, expiry, read.newest(), read.selected(), read.picked(), timestamp);
     horizons.cover(expiry);
     if (builder.hasLaggingSender() && context.version().test(ClusterVersion.V8)) {
-      if (context.version().test(ClusterVersion.V10)) {
-        builder.markPutsOfSender();
-      }
       horizons.noteSender(builder);
     }
     byte[] bytes = builder.encode(nextSequence());

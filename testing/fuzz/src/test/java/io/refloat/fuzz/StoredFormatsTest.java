@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               10, 97506baa",
+    "EDIT,               10, eeb46b63",
     "LOG_ENTRY,          10, 32dc4e14",
     "BLOCK,              10, ca66ba06",
     "COLUMN_BLOCK,       10, c99480a8",

@@ -24,9 +24,6 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** In the tag of a put whose timestamp a server picked, in every format. */
   public static final int PICKED = 64;
 
-  /** In the tag of a put whose sender's clock was behind, in every format from version 10 on. */
-  public static final int FROM_BEHIND = 128;
-
   private static final int LONGER_THAN_ANY_ROW_KEY = 8 << 10;
 
   private static final byte[] NOTHING = {};
@@ -43,7 +40,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private long epoch = Long.MAX_VALUE;
   private long counter = Long.MAX_VALUE;
   private int limitsVersion;
-  private int origin;
+  private boolean picked;
   private byte[] valueArray = NOTHING;
   private int valueFrom;
   private int valueTo;
@@ -148,7 +145,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     qualifierTo = other.qualifierTo;
     setVersion(other.timestamp, other.epoch, other.counter);
     limitsVersion = other.limitsVersion;
-    origin = other.origin;
+    picked = other.picked;
     valueArray = other.valueArray;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
@@ -183,7 +180,7 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** The same, where the limits version is not stored next. */
   public void setLimitsVersion(int tag, int version) {
-    origin = tag & (PICKED | FROM_BEHIND);
+    picked = (tag & PICKED) != 0;
     limitsVersion = version;
   }
 
@@ -227,17 +224,7 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   /** Of a put: whether a server picked its timestamp, rather than a client. */
   public boolean isPicked() {
-    return (origin & PICKED) != 0;
-  }
-
-  /** Of a put: whether a limit on age goes by the clock of its writer, which was behind. */
-  public boolean isFromBehind() {
-    return (origin & FROM_BEHIND) != 0;
-  }
-
-  /** The bits of its tag that say where its timestamp came from. */
-  public int origin() {
-    return origin;
+    return picked;
   }
 
   public Sequence sequence() {

@@ -6,7 +6,6 @@ import io.refloat.shard.model.WriterLag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Applies a family's limits to the puts of one column that no tombstone hides, shown in their
@@ -17,10 +16,6 @@ import java.util.stream.Stream;
  * its former limits and one for the present. A put must get through the period in which it was
  * written and every later one. In each, it is compared only with the versions that were there too.
  *
- * <p>A put {@linkplain StoredCell#isFromBehind from behind} can outlast versions above it. They
- * still count against it in the period in which they expired, or it would come out from behind
- * them.
- *
  * <p>The present limit on age depends on the time, and is left to the caller.
  */
 public final class VersionFilter {
@@ -29,10 +24,7 @@ public final class VersionFilter {
   /** Those of the row whose puts are being shown. */
   private List<FormerLimits> former;
 
-  /**
-   * For each period, how many versions with higher timestamps it ended with. Under a lag there
-   * follows, for each period, how many expired in it.
-   */
+  /** For each period, how many versions with higher timestamps it ended with. */
   private int[] ahead;
 
   private long lastTimestamp;
@@ -41,7 +33,7 @@ public final class VersionFilter {
   public VersionFilter(FamilySpec family) {
     this.family = family;
     former = family.former();
-    ahead = new int[countsNeeded()];
+    ahead = new int[former.size() + 1];
     beginColumn();
   }
 
@@ -70,39 +62,19 @@ public final class VersionFilter {
 
   /** Whether no further put of the column can be visible. */
   public boolean isExhausted() {
-    return isFull(former.size(), 0);
+    return isFull(former.size());
   }
 
   /** Whether a read returns the put. The caller must be showing all of the column's puts. */
   public boolean isVisible(StoredCell put) {
-    return outlasts(put, false);
-  }
-
-  /**
-   * The same for a put that a horizon may hide. Only one from behind can then tell that it was
-   * there.
-   */
-  public boolean isVisible(StoredCell put, boolean isBelowHorizon) {
-    return !(isBelowHorizon && family.lags().isEmpty()) && outlasts(put, isBelowHorizon);
-  }
-
-  private boolean outlasts(StoredCell put, boolean isBelowHorizon) {
     int replacedIn = enter(put);
     for (int period = lastPeriod; period < replacedIn; period++) {
-      if (isFull(period, put.isFromBehind() ? expiredIn(period) : 0)) {
+      if (isFull(period) || hasExpired(put, period)) {
         return false;
       }
-      boolean ends = hasExpired(put, period);
-      if (!ends && !isBelowHorizon) {
-        ahead[period]++;
-      } else if (!family.lags().isEmpty()) {
-        ahead[periods() + period]++;
-      }
-      if (ends) {
-        return false;
-      }
+      ahead[period]++;
     }
-    return replacedIn == periods() && !isBelowHorizon;
+    return replacedIn == ahead.length;
   }
 
   /**
@@ -115,40 +87,28 @@ public final class VersionFilter {
     if (enter(put) == lastPeriod) {
       return false;
     }
-    for (int period = lastPeriod; period < periods(); period++) {
-      if (isFull(period, 0) || isSpent(put, period)) {
+    for (int period = lastPeriod; period < ahead.length; period++) {
+      if (isFull(period) || hasExpired(put, period)) {
         return false;
       }
     }
     // An unseen put may have ended this one with its own period, so it counts in no later one.
     if (counted) {
-      // One from behind may lie hidden under an unseen put that has expired.
-      boolean mayBeHidden = put.isFromBehind() && !family.lags().isEmpty();
-      ahead[mayBeHidden ? periods() + lastPeriod : lastPeriod]++;
+      ahead[lastPeriod]++;
     }
     return true;
   }
 
-  /**
-   * Whether a limit on age that has ended hid the put, and all below it. This does not count as
-   * showing it.
-   */
+  /** Whether a limit on age that has ended hid the put. This does not count as showing it. */
   public boolean expiredFormerly(StoredCell put) {
     followRowOf(put);
-    return IntStream.range(periodOf(put), former.size()).anyMatch(it -> isSpent(put, it));
-  }
-
-  /** Whether such a limit hid the put, but may have left one from behind that this one hides. */
-  public boolean mayHideOneFromBehind(StoredCell put) {
-    return !family.lags().isEmpty()
-        && !expiredFormerly(put)
-        && IntStream.range(periodOf(put), former.size()).anyMatch(it -> hasExpired(put, it));
+    return IntStream.range(periodOf(put), former.size()).anyMatch(it -> hasExpired(put, it));
   }
 
   /** Returns the period in which the put was replaced, or one past the last if it never was. */
   private int enter(StoredCell put) {
     followRowOf(put);
-    int replacedIn = put.timestamp() == lastTimestamp ? lastPeriod : periods();
+    int replacedIn = put.timestamp() == lastTimestamp ? lastPeriod : ahead.length;
     lastTimestamp = put.timestamp();
     lastPeriod = periodOf(put);
     return replacedIn;
@@ -157,7 +117,7 @@ public final class VersionFilter {
   private void followRowOf(StoredCell put) {
     if (lastTimestamp < 0 && !family.returned().all().isEmpty()) {
       former = family.formerOf(put.array(), put.rowFrom(), put.rowTo());
-      ahead = ahead.length == countsNeeded() ? ahead : new int[countsNeeded()];
+      ahead = ahead.length == former.size() + 1 ? ahead : new int[former.size() + 1];
     }
   }
 
@@ -169,48 +129,29 @@ public final class VersionFilter {
     return period;
   }
 
-  private int periods() {
-    return former.size() + 1;
-  }
-
-  private int countsNeeded() {
-    return family.lags().isEmpty() ? periods() : 2 * periods();
-  }
-
-  private int expiredIn(int period) {
-    return family.lags().isEmpty() ? 0 : ahead[periods() + period];
-  }
-
-  private boolean isFull(int period, long more) {
+  private boolean isFull(int period) {
     int limit = period < former.size() ? former.get(period).maxVersions() : family.maxVersions();
-    return ahead[period] + more >= Integer.toUnsignedLong(limit);
+    return ahead[period] >= Integer.toUnsignedLong(limit);
+  }
+
+  private boolean hasExpired(StoredCell put, int period) {
+    return period < former.size()
+        && !former.get(period).ending()
+        && put.timestamp() < former.get(period).oldestKeptMicros()
+        && !wasKeptForItsWriter(put, former.get(period));
   }
 
   /**
    * No horizon covers what an ended limit hides, so a lag must reach no other rows or older puts.
    */
-  private boolean hasExpired(StoredCell put, int period) {
-    return isPastEnd(put, period) && lagsReaching(put, period).noneMatch(it -> isOf(it, put));
-  }
-
-  private boolean isSpent(StoredCell put, int period) {
-    return isPastEnd(put, period)
-        && lagsReaching(put, period).noneMatch(it -> it.marksPuts() || isOf(it, put));
-  }
-
-  private boolean isPastEnd(StoredCell put, int period) {
-    return period < former.size()
-        && !former.get(period).ending()
-        && put.timestamp() < former.get(period).oldestKeptMicros();
-  }
-
-  private Stream<WriterLag> lagsReaching(StoredCell put, int period) {
-    return family.lags().stream()
-        .filter(it -> put.timestamp() >= it.oldestKeptBy(former.get(period)))
-        .filter(it -> it.rows().contains(put.array(), put.rowFrom(), put.rowTo()));
-  }
-
-  private static boolean isOf(WriterLag lag, StoredCell put) {
-    return put.limitsVersion() >= lag.limitsVersion() && (put.isFromBehind() || !lag.marksPuts());
+  private boolean wasKeptForItsWriter(StoredCell put, FormerLimits ended) {
+    for (WriterLag lag : family.lags()) {
+      if (put.limitsVersion() >= lag.limitsVersion()
+          && put.timestamp() >= lag.oldestKeptBy(ended)
+          && lag.rows().contains(put.array(), put.rowFrom(), put.rowTo())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -22,7 +22,7 @@ final class CellForm {
 
   static long of(StoredCell cell, int ofValue) {
     return cell.kind().code()
-        | cell.origin()
+        | (cell.isPicked() ? StoredCell.PICKED : 0)
         | ofValue << Byte.SIZE
         | (long) cell.limitsVersion() << Short.SIZE;
   }

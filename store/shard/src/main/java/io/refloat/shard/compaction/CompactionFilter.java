@@ -74,15 +74,12 @@ public final class CompactionFilter {
     if (versions == null || cell.sequence().isBefore(columnDeleted)) {
       return false;
     }
-    boolean isBelowHorizon = horizons.hide(cell);
-    boolean seesAll = reach == CompactionScope.FROM_THE_START;
-    boolean isVisible = seesAll && versions.isVisible(cell, isBelowHorizon);
-    if (isBelowHorizon) {
-      // A row that is being read in pieces may need it until then. So may a put from behind.
+    if (horizons.hide(cell)) {
+      // A row that is being read in pieces may need it until then.
       return cell.timestamp() >= oldestKept && !versions.expiredFormerly(cell);
     }
-    return seesAll
-        ? isVisible || versions.mayHideOneFromBehind(cell)
+    return reach == CompactionScope.FROM_THE_START
+        ? versions.isVisible(cell)
         : versions.mayMatter(cell, reach == CompactionScope.UNBROKEN);
   }
 

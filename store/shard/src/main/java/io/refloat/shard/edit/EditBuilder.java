@@ -20,7 +20,6 @@ import io.refloat.shard.model.WriterLag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -66,12 +65,6 @@ public final class EditBuilder {
 
   /** The families with no limit on age that get timestamps from a sender who is behind. */
   private Set<FamilySpec> stampedFromBehind = Set.of();
-
-  /** The puts with those timestamps. */
-  private final Set<NewCell> ofLaggingSender = new TreeSet<>();
-
-  /** The versions to mark. One that is deleted and put back keeps its mark. */
-  private final Set<NewCell> fromBehind = new TreeSet<>();
 
   /** Holds for a put whose sender's clock cannot matter. */
   private Predicate<NewCell> addsNothing = _ -> false;
@@ -124,8 +117,6 @@ public final class EditBuilder {
         pickedBefore.add(version);
       }
     }
-    selected.forEach(this::keepMark);
-    pickedVersions.forEach(this::keepMark);
     outcome = decide(selected);
     if (!(outcome instanceof Outcome.Applied)) {
       cells.clear();
@@ -183,17 +174,6 @@ public final class EditBuilder {
     return !stampedFromBehind.isEmpty();
   }
 
-  /** Lets the lags hold back only this sender's puts, and not their whole rows. */
-  public void markPutsOfSender() {
-    fromBehind.addAll(ofLaggingSender);
-  }
-
-  private void keepMark(ResultCell cell) {
-    if (cell.fromBehind()) {
-      fromBehind.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
-    }
-  }
-
   /** One for each such family. */
   public List<WriterLag> lagsOfSender() {
     var rows = new KeyRange(change.row(), Arrays.copyOf(change.row(), change.row().length + 1));
@@ -207,8 +187,7 @@ public final class EditBuilder {
                     rows,
                     now.micros(),
                     lagOfSender(),
-                    now.steps().shiftMicros(),
-                    fromBehind.containsAll(ofLaggingSender)))
+                    now.steps().shiftMicros()))
         .toList();
   }
 
@@ -227,13 +206,7 @@ public final class EditBuilder {
   /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
   public byte[] encode(Sequence sequence) {
     var receipt = new EditHeader(change.id(), outcome, pickedTimestamp);
-    return EditFormat.encode(change.row(), sequence, receipt, markedCells());
-  }
-
-  private Collection<NewCell> markedCells() {
-    return fromBehind.isEmpty()
-        ? cells
-        : cells.stream().map(it -> fromBehind.contains(it) ? it.asFromBehind() : it).toList();
+    return EditFormat.encode(change.row(), sequence, receipt, cells);
   }
 
   // The mutations are gone through even if the condition fails, so that a bad one is always
@@ -307,9 +280,6 @@ public final class EditBuilder {
     NewCell top = version(put.column(), schema.roundedDown(highest), true, put.value());
     for (NewCell old : replaceable.subSet(top, true, exact, true)) {
       if (old.picked() || put.ofAny()) {
-        if (ofLaggingSender.contains(exact)) {
-          ofLaggingSender.add(old);
-        }
         replace(version(put.column(), old.timestamp(), old.picked(), put.value()));
         return;
       }
@@ -396,7 +366,6 @@ public final class EditBuilder {
     if (family.maxAgeMicros() <= 0 && lagOfSender() > 0) {
       stampedFromBehind = stampedFromBehind.isEmpty() ? new LinkedHashSet<>() : stampedFromBehind;
       stampedFromBehind.add(family);
-      ofLaggingSender.add(version);
     }
     return version;
   }

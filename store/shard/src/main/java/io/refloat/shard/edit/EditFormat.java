@@ -111,8 +111,7 @@ public final class EditFormat {
     out.writeVarLong(distance);
     int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
     int flags = (ownTimestamp ? OWN_TIMESTAMP : 0) | (cell.picked() ? StoredCell.PICKED : 0);
-    int fromBehind = cell.fromBehind() ? StoredCell.FROM_BEHIND : 0;
-    out.writeByte(cell.kind().code() | flags | fromBehind | hasLimitsVersion);
+    out.writeByte(cell.kind().code() | flags | hasLimitsVersion);
     out.writeVarLong(cell.family() + 1L);
     out.writeSized(cell.qualifier(), 0, cell.qualifier().length);
     if (ownTimestamp) {

@@ -12,28 +12,12 @@ record NewCell(
     long timestamp,
     boolean picked,
     int limitsVersion,
-    byte[] value,
-    boolean fromBehind)
+    byte[] value)
     implements Comparable<NewCell> {
   private static final byte[] NOTHING = {};
 
   static final NewCell DELETE_ROW =
       new NewCell(CellType.DELETE_ROW, StoredCell.NO_FAMILY, NOTHING, 0, false, 0, NOTHING);
-
-  NewCell(
-      CellType kind,
-      int family,
-      byte[] qualifier,
-      long timestamp,
-      boolean picked,
-      int limitsVersion,
-      byte[] value) {
-    this(kind, family, qualifier, timestamp, picked, limitsVersion, value, false);
-  }
-
-  NewCell asFromBehind() {
-    return new NewCell(kind, family, qualifier, timestamp, picked, limitsVersion, value, true);
-  }
 
   static NewCell deleteFamily(int family) {
     return new NewCell(CellType.DELETE_FAMILY, family, NOTHING, 0, false, 0, NOTHING);

@@ -24,7 +24,6 @@ public final class Expiry {
   private final Horizons ahead;
 
   private @Nullable Map<Integer, Long> highestHidden;
-  private @Nullable Map<Integer, Long> lowestOutlasted;
   private boolean hidByHorizon;
 
   public Expiry(Schema schema, ClusterInstant now, Horizons horizons) {
@@ -71,11 +70,9 @@ public final class Expiry {
    * Whether a put that an earlier request saw is hidden by a horizon that was logged since. The put
    * is older than any of those, so its sequence is not needed.
    */
-  public boolean hidesByHorizonSince(
-      Expiry earlier, byte[] row, int family, long timestamp, boolean isFromBehind) {
+  public boolean hidesByHorizonSince(Expiry earlier, byte[] row, int family, long timestamp) {
     for (Horizon it : ahead.all()) {
       if (it.family() == family
-          && !(it.sparesMarked() && isFromBehind)
           && timestamp < it.oldestKeptMicros()
           && it.rows().contains(row)
           && it.oldestKeptMicros() > earlier.oldestKeptIn(family)
@@ -85,21 +82,6 @@ public final class Expiry {
       }
     }
     return false;
-  }
-
-  /**
-   * The request has read a column down to this put, and one that is further down may outlast it.
-   */
-  public void noteOutlasted(int family, long timestamp) {
-    lowestOutlasted = lowestOutlasted == null ? new HashMap<>() : lowestOutlasted;
-    lowestOutlasted.merge(family, timestamp, Math::min);
-  }
-
-  /** Whether a read of the row might now reach a put that an earlier request did not. */
-  public boolean mayUncoverSince(Expiry earlier, byte[] row) {
-    return earlier.lowestOutlasted != null
-        && earlier.lowestOutlasted.entrySet().stream()
-            .anyMatch(it -> hidesByHorizonSince(earlier, row, it.getKey(), it.getValue(), false));
   }
 
   public boolean hasHiddenAny() {

@@ -13,19 +13,11 @@ import java.util.stream.Stream;
  *
  * @param rows those of the shard that logged it. Sequences say nothing about the order of edits to
  *     two shards, so after a merge it must not reach the rows of the other
- * @param sparesMarked whether it leaves the puts that are {@linkplain StoredCell#isFromBehind from
- *     behind}
  */
-public record Horizon(
-    int family, KeyRange rows, Sequence loggedAt, long oldestKeptMicros, boolean sparesMarked) {
-  public Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestKeptMicros) {
-    this(family, rows, loggedAt, oldestKeptMicros, false);
-  }
-
+public record Horizon(int family, KeyRange rows, Sequence loggedAt, long oldestKeptMicros) {
   boolean hides(StoredCell put) {
     return put.timestamp() < oldestKeptMicros
         && put.family() == family
-        && !(sparesMarked && put.isFromBehind())
         && put.sequence().isBefore(loggedAt)
         && rows.contains(put.array(), put.rowFrom(), put.rowTo());
   }
@@ -33,7 +25,6 @@ public record Horizon(
   /** Whether it hides all that the other does. */
   boolean covers(Horizon other) {
     return family == other.family
-        && (!sparesMarked || other.sparesMarked)
         && oldestKeptMicros >= other.oldestKeptMicros
         && !loggedAt.isBefore(other.loggedAt)
         && rows.covers(other.rows);
@@ -49,6 +40,6 @@ public record Horizon(
   }
 
   Horizon within(KeyRange range) {
-    return new Horizon(family, rows.intersect(range), loggedAt, oldestKeptMicros, sparesMarked);
+    return new Horizon(family, rows.intersect(range), loggedAt, oldestKeptMicros);
   }
 }

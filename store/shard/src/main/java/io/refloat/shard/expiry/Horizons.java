@@ -28,9 +28,6 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
   private static final int ROWS_AS_BEFORE = 0;
   private static final int ROWS_FOLLOW = 1;
 
-  /** Beside either of those, from version 10 on. */
-  private static final int SPARES_MARKED = 2;
-
   /** In place of the count, from version 8 on. No earlier version stored a count of 0. */
   private static final int LAGS_FOLLOW = 0;
 
@@ -63,7 +60,6 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
         .anyMatch(
             it ->
                 it.family() == family
-                    && !it.sparesMarked()
                     && highestTimestamp < it.oldestKeptMicros()
                     && newest.isBefore(it.loggedAt())
                     && it.rows().covers(rows));
@@ -128,12 +124,11 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
     out.writeVarLong(all.size());
     KeyRange rows = KeyRange.ALL;
     for (Horizon horizon : all) {
-      int spares = horizon.sparesMarked() ? SPARES_MARKED : 0;
       if (horizon.rows().equals(rows)) {
-        out.writeByte(ROWS_AS_BEFORE | spares);
+        out.writeByte(ROWS_AS_BEFORE);
       } else {
         rows = horizon.rows();
-        out.writeByte(ROWS_FOLLOW | spares);
+        out.writeByte(ROWS_FOLLOW);
         writeRange(out, rows);
       }
       out.writeVarLong(horizon.family());
@@ -153,13 +148,12 @@ public record Horizons(List<Horizon> all, WriterLags lags) {
       count = in.readVarInt();
     }
     for (int left = count; left > 0; left--) {
-      int flags = in.readByte();
-      if ((flags & ROWS_FOLLOW) != 0) {
+      if (in.readByte() != ROWS_AS_BEFORE) {
         rows = readRange(in);
       }
       int family = in.readVarInt();
       var loggedAt = new Sequence(in.readVarLong(), in.readVarLong());
-      read.add(new Horizon(family, rows, loggedAt, in.readVarLong(), (flags & SPARES_MARKED) != 0));
+      read.add(new Horizon(family, rows, loggedAt, in.readVarLong()));
     }
     return new Horizons(read, lags);
   }

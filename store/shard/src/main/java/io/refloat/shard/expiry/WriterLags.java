@@ -12,9 +12,6 @@ import java.util.function.Predicate;
 public record WriterLags(List<WriterLag> all) {
   public static final WriterLags NONE = new WriterLags(List.of());
 
-  /** Stored above a lag's limits version, from version 10 on. */
-  private static final long MARKS_PUTS = 1L << Integer.SIZE;
-
   public WriterLags {
     all = List.copyOf(all);
   }
@@ -45,7 +42,7 @@ public record WriterLags(List<WriterLag> all) {
     out.writeVarLong(all.size());
     for (WriterLag lag : all) {
       out.writeVarLong(lag.family());
-      out.writeVarLong(lag.limitsVersion() | (lag.marksPuts() ? MARKS_PUTS : 0));
+      out.writeVarLong(lag.limitsVersion());
       Horizons.writeRange(out, lag.rows());
       out.writeSigned(lag.untilMicros());
       out.writeSigned(lag.lagMicros());
@@ -56,17 +53,14 @@ public record WriterLags(List<WriterLag> all) {
   static WriterLags readFrom(ByteReader in) {
     var read = new ArrayList<WriterLag>();
     for (int left = in.readVarInt(); left > 0; left--) {
-      int family = in.readVarInt();
-      long version = in.readVarLong();
       read.add(
           new WriterLag(
-              family,
-              (int) (version & Integer.MAX_VALUE),
+              in.readVarInt(),
+              in.readVarInt(),
               Horizons.readRange(in),
               in.readSigned(),
               in.readSigned(),
-              in.readSigned(),
-              (version & MARKS_PUTS) != 0));
+              in.readSigned()));
     }
     return new WriterLags(read);
   }

@@ -54,8 +54,8 @@ final class RowBlockBuilder {
     }
     boolean newRow = cells == 0 || !cell.hasRowOf(last);
     int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
-    out.writeByte(
-        cell.kind().code() | (newRow ? NEW_ROW : 0) | hasLimitsVersion | cell.origin() | form);
+    int picked = cell.isPicked() ? StoredCell.PICKED : 0;
+    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0) | hasLimitsVersion | picked | form);
     if (newRow) {
       rowPosition = out.size();
       out.writeSized(cell.array(), cell.rowFrom(), cell.rowTo());

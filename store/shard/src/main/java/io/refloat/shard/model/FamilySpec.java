@@ -63,7 +63,7 @@ public record FamilySpec(
     return oldest;
   }
 
-  /** The same for puts that wait for no slow writer. */
+  /** The same for rows to which no slow writer has put anything. */
   public long oldestKeptWithoutLags(ClusterInstant now) {
     long present = maxAgeMicros <= 0 ? 0 : inherited.oldestKept(now.oldestKept(maxAgeMicros));
     return former.isEmpty() || !former.getLast().ending()
@@ -71,12 +71,16 @@ public record FamilySpec(
         : Math.max(present, former.getLast().oldestKeptMicros());
   }
 
-  /** Those that keep cells at {@code now}. */
-  public List<WriterLag> lagsInForce(ClusterInstant now) {
+  /** The parts of a range in which no lag keeps a cell at {@code now}. */
+  public List<KeyRange> rowsWithoutLags(KeyRange range, ClusterInstant now) {
     long byCluster = oldestKeptWithoutLags(now);
-    return lags.stream()
-        .filter(it -> it.oldestKept(byCluster, now.steps().shiftMicros()) < byCluster)
-        .toList();
+    List<KeyRange> parts = List.of(range);
+    for (WriterLag lag : lags) {
+      if (lag.oldestKept(byCluster, now.steps().shiftMicros()) < byCluster) {
+        parts = parts.stream().flatMap(it -> it.without(lag.rows())).toList();
+      }
+    }
+    return parts;
   }
 
   /** The former limits of the row with this key. */

@@ -11,7 +11,6 @@ import io.refloat.environment.clock.ClockLimits;
  * @param rows a range with all the rows that took them
  * @param untilMicros the cluster's time by which it had taken the last
  * @param shiftMicros the {@linkplain io.refloat.environment.TimeSteps shift} of that time
- * @param marksPuts whether each such put has a mark, so that no other need wait
  */
 public record WriterLag(
     int family,
@@ -19,18 +18,7 @@ public record WriterLag(
     KeyRange rows,
     long untilMicros,
     long lagMicros,
-    long shiftMicros,
-    boolean marksPuts) {
-  /** One that holds back every put in its rows. */
-  public WriterLag(
-      int family,
-      int limitsVersion,
-      KeyRange rows,
-      long untilMicros,
-      long lagMicros,
-      long shiftMicros) {
-    this(family, limitsVersion, rows, untilMicros, lagMicros, shiftMicros, false);
-  }
+    long shiftMicros) {
 
   /**
    * How far a sender's clock is behind. 0 if it is not shown, or two right clocks may differ so.
@@ -77,36 +65,21 @@ public record WriterLag(
         rows.span(earlier.rows),
         Math.max(untilMicros, earlier.untilMicros),
         larger,
-        Math.min(shiftMicros, earlier.shiftMicros),
-        marksPuts);
+        Math.min(shiftMicros, earlier.shiftMicros));
   }
 
   /** One that also covers the puts of the next {@code micros}, and a lag that is so much larger. */
   public WriterLag withSlack(long micros) {
     return new WriterLag(
-        family,
-        limitsVersion,
-        rows,
-        untilMicros + micros,
-        lagMicros + micros,
-        shiftMicros,
-        marksPuts);
+        family, limitsVersion, rows, untilMicros + micros, lagMicros + micros, shiftMicros);
   }
 
   public WriterLag within(KeyRange range) {
     return new WriterLag(
-        family,
-        limitsVersion,
-        rows.intersect(range),
-        untilMicros,
-        lagMicros,
-        shiftMicros,
-        marksPuts);
+        family, limitsVersion, rows.intersect(range), untilMicros, lagMicros, shiftMicros);
   }
 
   private boolean isOfSamePuts(WriterLag other) {
-    return family == other.family
-        && limitsVersion == other.limitsVersion
-        && marksPuts == other.marksPuts;
+    return family == other.family && limitsVersion == other.limitsVersion;
   }
 }

@@ -157,8 +157,8 @@ public final class PickedVersions {
     private void walkTo(StoredCell end, Wanted milli, Sequence deleted, VersionFilter filter) {
       StoredCell cell;
       while ((cell = current()) != null && cell.compareTo(end) < 0 && !filter.isExhausted()) {
-        if (!cell.sequence().isBefore(deleted)
-            && filter.isVisible(cell, expiry.hidesByHorizon(cell))
+        if (!isGone(cell, deleted)
+            && filter.isVisible(cell)
             && (ofAny || cell.isPicked())
             && cell.timestamp() <= milli.last) {
           add(milli, cell);
@@ -177,9 +177,7 @@ public final class PickedVersions {
 
     private void add(Wanted milli, StoredCell cell) {
       scope.chargeResult(HEAP_PER_VERSION);
-      found.add(
-          new ResultCell(
-              milli.column, cell.timestamp(), NO_VALUE, cell.isPicked(), cell.isFromBehind()));
+      found.add(new ResultCell(milli.column, cell.timestamp(), NO_VALUE, cell.isPicked()));
     }
 
     private @Nullable StoredCell seek(StoredCell key) {

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowReader {
   /** Counted for each cell besides its names and value, so that tiny cells fill a reply too. */
-  private static final int MOST_LOOKED_BELOW = 16;
-
   private static final int CELL_OVERHEAD = 24;
 
   /** Where a column may not be cut, this is what bounds the memory of a read of many versions. */
@@ -274,7 +272,7 @@ final class RowReader {
         cursor.nextAfterHidden(deleted, cell.afterScopeOf(CellType.DELETE_COLUMN));
         continue;
       }
-      if (!versions.isVisible(cell, plan.expiry().hidesByHorizon(cell))) {
+      if (plan.expiry().hidesByHorizon(cell) || !versions.isVisible(cell)) {
         deadCells++;
       } else if (!plan.isTooNew(cell.timestamp())) {
         taken++;
@@ -291,9 +289,6 @@ final class RowReader {
       }
 
       if (versions.isExhausted() || taken == plan.maxVersions() || !hasRoomIn(cell.family())) {
-        if (!part.family().lags().isEmpty() && !versions.isExhausted()) {
-          cell = lookBelow(family, column, cell.timestamp());
-        }
         break;
       }
       cursor.next();
@@ -302,23 +297,6 @@ final class RowReader {
       leaveColumn(family, column.qualifier());
     }
     return returned;
-  }
-
-  /**
-   * Notes if the rest of the column may have a put from behind, which can outlast this one. Null if
-   * it has left the column.
-   */
-  private @Nullable StoredCell lookBelow(int family, Column column, long timestamp) {
-    StoredCell below;
-    int passed = 0;
-    do {
-      cursor.next();
-      below = inColumn(family, column.qualifier());
-    } while (below != null && !below.isFromBehind() && ++passed < MOST_LOOKED_BELOW);
-    if (below != null) {
-      plan.expiry().noteOutlasted(family, timestamp);
-    }
-    return below;
   }
 
   /** Where the piece before cut this column, if it did. */
@@ -379,8 +357,7 @@ final class RowReader {
             column,
             put.timestamp(),
             plan.omitsValues() ? NO_VALUE : put.copyValue(),
-            plan.tellsPicked() && put.isPicked(),
-            put.isFromBehind()));
+            plan.tellsPicked() && put.isPicked()));
   }
 
   private void noteMoves() {

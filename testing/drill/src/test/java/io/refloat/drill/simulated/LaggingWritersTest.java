@@ -14,6 +14,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.RunningTimeTest.Cluster;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.nio.file.Path;
@@ -294,6 +295,7 @@ class LaggingWritersTest {
   }
 
   @Test
+  @KnownBug(id = "PC11", failsWith = "a cell of a day")
   void aSlowWriterHoldsUpNoOtherCellOfItsRow() {
     run(
         Duration.ZERO,

@@ -68,11 +68,11 @@ public final class EditFuzz implements FuzzTarget {
             NewCell.deleteFamily(1),
             NewCell.deleteColumn(1, text),
             new NewCell(CellType.PUT, 1, text, 7, false, 0, text),
-            new NewCell(CellType.PUT, 2, text, 9, true, 3, text).asFromBehind());
+            new NewCell(CellType.PUT, 2, text, 9, true, 3, text));
     byte[] edit = EditFormat.encode(text, new Sequence(1, 1), receipt, cells);
     var horizon = new Horizon(1, new KeyRange(text, new byte[0]), new Sequence(1, 2), 8);
     byte[] second = new HorizonEdit(new Horizons(List.of(horizon))).encode(horizon.loggedAt());
-    var lags = new WriterLags(List.of(new WriterLag(1, 2, horizon.rows(), 90, 20, -3, true)));
+    var lags = new WriterLags(List.of(new WriterLag(1, 2, horizon.rows(), 90, 20, -3)));
     byte[] third = new HorizonEdit(new Horizons(List.of(), lags)).encode(new Sequence(1, 3));
     return List.of(bodyOf(edit), bodyOf(second), bodyOf(third));
   }
