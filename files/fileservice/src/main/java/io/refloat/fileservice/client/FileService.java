@@ -246,6 +246,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public Set<String> silentNodes() {
+    return Set.copyOf(names.silentNodes());
+  }
+
+  @Override
   public FencedLog salvageLog(StoragePath path) {
     return retries.call(() -> salvageOnce(path));
   }

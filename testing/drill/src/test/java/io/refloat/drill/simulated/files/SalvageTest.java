@@ -37,6 +37,25 @@ class SalvageTest {
   @TempDir Path scratch;
 
   @Test
+  void whoeverSalvagesLearnsOfANodeThatReturnsMeanwhile() {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        it -> {
+          FileNodeHost away = it.service.fileNodes.getFirst();
+          away.kill();
+          it.driver.sleep(Duration.ofMinutes(2));
+          Set<String> silent = it.client.silentNodes();
+          assertThat(it.client.hasAnyReturned(silent)).isFalse();
+
+          away.start();
+          it.driver.sleep(Duration.ofSeconds(2));
+          assertThat(it.client.hasAnyReturned(silent)).isTrue();
+        });
+  }
+
+  @Test
   void aSegmentThatCannotBeSealedIsEndedWhereItsOneLiveCopyEnds() {
     RepairScenario.run(
         scratch,
