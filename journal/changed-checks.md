@@ -465,3 +465,8 @@ Three more tests ran with a lease and assumed it. `aReadThatOutlastsTheLeaseIsNo
 ## A change that reads twice (RD17)
 
 `CostlyReadTest.aChangeThatReadsTwiceWaitsForTheMemoryOfBoth` made its second read of a megabyte by `ReadTimestamp`, which now copies no value. It uses an increment, and so expects `NotACounter`. Its budget and its wait are the same. Nobody else has checked this change.
+
+## Eight simulations under one timeout
+
+`SimulatedRunTest.oneSeedRepeatsARunExactly` passed the five minutes that every test has, at `66d06c97` on a machine with a load of 130. It ran eight whole simulations, which cost about as much processor time as at `99824313`. Each of its four seeds is now a case, with the same demand.
+`LoadTest`'s toy coordinator now tells its version, for which a client asks before a drop.

@@ -36,3 +36,10 @@ Two tests demanded the guess, and [were replaced](../changed-checks.md).
 
 Version 10 has a new change, and format 16 of the coordinator's snapshot. Below version 10 nothing is logged, so a takeover after the node's return ends the half hour.
 An absence that begins and ends while no coordinator runs excuses nothing. Nor does a late DataNode whose rack is back, if HDFS has copied all its blocks before a coordinator looks.
+
+## What is left
+
+CO17, which the developers found by reading, is open. A real absence of seconds earns the whole half hour, though repair has copied nothing. Storage would have to say whether it has given the node up. That has not been tried.
+`aDropMakesRoomThoughANodeWasAway…` is the expected failure.
+
+An independent reader of the fix pointed out that the first two costs above break the manual's half hour. That is CO18, with `anAbsenceThatNoCoordinatorSaw…`. A storage that remembered its repairs would cure both.

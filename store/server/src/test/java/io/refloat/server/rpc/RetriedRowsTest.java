@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Condition;
+import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Put;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +16,22 @@ class RetriedRowsTest {
   private static final RetriedRows.Times TIMES = new RetriedRows.Times(NOW, NOW, 0);
 
   private final RetriedRows rows = new RetriedRows();
+
+  @Test
+  void aRetriedPutKeepsOutNoPutOfAnotherValue() {
+    assertThat(begins(retry("r").addMutations(put("a", 1)))).isTrue();
+
+    assertThat(begins(waited("r", 3).addMutations(put("a", 2)))).isFalse();
+    assertThat(begins(waited("r", 3).addMutations(put("b", 1)))).isTrue();
+  }
+
+  @Test
+  void aRetryThatRestsOnAReadKeepsOutWhateverAnEarlierReadLedTo() {
+    Condition unchanged = Condition.getDefaultInstance();
+    assertThat(begins(retry("r").setCondition(unchanged).addMutations(put("a", 1)))).isTrue();
+
+    assertThat(begins(waited("r", 3).setCondition(unchanged).addMutations(put("b", 1)))).isFalse();
+  }
 
   @Test
   void aRetryKeepsOutOnlyOlderChangesToItsRow() {
@@ -40,6 +59,12 @@ class RetriedRowsTest {
         .isFalse();
 
     assertThat(begins(retry("r"))).isTrue();
+  }
+
+  private static Mutation.Builder put(String value, long micros) {
+    return Mutation.newBuilder()
+        .setPut(
+            Put.newBuilder().setValue(ByteString.copyFromUtf8(value)).setTimestampMicros(micros));
   }
 
   private boolean begins(Change.Builder change) {

@@ -2,6 +2,7 @@ package io.refloat.drill.load;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.refloat.environment.ClusterVersion;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListTablesReply;
@@ -173,7 +174,7 @@ final class ToyCoordinator {
   }
 
   static ClusterStatus status() {
-    var status = ClusterStatus.newBuilder();
+    var status = ClusterStatus.newBuilder().setClusterVersion(ClusterVersion.NEWEST.number());
     SERVERS.forEach(
         name ->
             status.addServers(

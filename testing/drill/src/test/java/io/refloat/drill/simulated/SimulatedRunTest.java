@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fixed stretch of seeds. {@code refloat drill simulation} runs as many fresh ones as wanted. */
 class SimulatedRunTest {
@@ -28,10 +29,9 @@ class SimulatedRunTest {
         .isTrue();
   }
 
-  @Test
-  void oneSeedRepeatsARunExactly() {
-    for (long seed = 101; seed <= 104; seed++) {
-      assertThat(SimulatedRun.of(seed)).isEqualTo(SimulatedRun.of(seed));
-    }
+  @ParameterizedTest
+  @ValueSource(longs = {101, 102, 103, 104})
+  void oneSeedRepeatsARunExactly(long seed) {
+    assertThat(SimulatedRun.of(seed)).isEqualTo(SimulatedRun.of(seed));
   }
 }

@@ -152,6 +152,40 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
+  @KnownBug(id = "CO17", failsWith = "what the drop keeps")
+  void aDropMakesRoomThoughANodeWasAwayForAMomentAsTheDisksFilled() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofSeconds(3));
+          it.cluster().storage.setLacksNodes(false);
+          fillDisksFor(it, Duration.ofMinutes(1));
+
+          assertThat(it.admin().snapshot(kept)).as("what the drop keeps").isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO18", failsWith = "the undo")
+  void anAbsenceThatNoCoordinatorSawSparesTheUndoToo() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofMinutes(2));
+          it.cluster().storage.setLacksNodes(false);
+          it.cluster().startCoordinator(it.cluster().storage);
+          fillDisksFor(it, Duration.ofMinutes(2));
+
+          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
+        });
+  }
+
+  @Test
   @KnownBug(id = "BS3", failsWith = "no room to flush the table")
   void andCompletesWithItsUndo() {
     run(
