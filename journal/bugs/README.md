@@ -9,12 +9,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
-| PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | open, fixed in part |
-| C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | open, and in the fault model |
+| PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
+| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md). [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed in part; the rest is in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
-| N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | fixed |
 | N5 | [HDFS can still cut a log whose lease is made to end](hdfs-cuts-a-log-whose-lease-ends.md) | open |
 | N55 | [A short overload leaves a long queue](short-overload-leaves-a-long-queue.md) | open |
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
@@ -26,53 +25,57 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
-| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open |
+| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its parts OP7 and GW20 are fixed |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
-| CN16, GW6 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md) | fixed where a gateway can tell |
-| F3 (what is left of it) | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md) | open |
+| GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
+| F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](small-changes-to-large-rows-are-refused.md) | open |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](retried-put-replaces-a-later-append.md) | in part; the rest is Bigtable's rule |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](lost-rack-and-restart-stopped-the-catalog.md) | fixed for the default layouts |
-| K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | open, and in the fault model |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](abandoned-attempt-lands-after-its-retry.md) | fixed in part; the rest is in the fault model |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](quiet-table-slows-under-overload.md) | not reproduced |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](greedy-program-uses-up-the-catalogs-ballast.md) | open |
 | K26 | [A flood or starvation can get a healthy server evicted](floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](deadly-shard-uses-up-servers.md) | open |
-| K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) | fixed, but for what is not yet on record |
+| K34 | [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md). [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed in part |
 | K38 | [A cluster of two racks acknowledges from one](two-racks-acknowledge-from-one.md) | in the fault model |
-| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | open in part |
-| N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md) | open in part |
+| R3 | [One caller's stamps left other clients unable to write to any table](poisoned-stamps-stopped-other-clients.md) | fixed in part |
+| N42, N43, N37 | [One machine could take a whole port from the others](one-machine-took-a-whole-port.md). [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed in part |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](last-server-refuses-tables-with-an-age.md) | open |
 | N35 | [An heir is evicted because its shard is open on lost runs](heir-is-evicted-for-lost-runs.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](chaos-on-two-cores-has-no-slack.md) | open |
-|  | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
-|  | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed |
+| none | [On three DataNodes, useless offers of blocks slowed a log that left a hung disk](hdfs-useless-offers-slowed-leaving-a-hung-disk.md) | reduced |
+| none | [Opens that were getting on were begun again and again](opens-were-begun-again-and-again.md) | the repeated taking is fixed; the rest is T1 |
 | N11 | [A server that is cut off with all copies of its log goes on after `lost abandon`](abandoned-log-takes-appends.md) | fixed in part |
 | ST4 | [An empty spare on two absent nodes blocks the fence](empty-spare-blocks-the-fence.md) | fixed for five file nodes or more |
 | K19 | [The replay of ten million entries can take over 30 s](replay-of-ten-million-entries-is-too-slow.md) | open |
 | N52 | [Ten thousand queued operations drain slowly on few cores](queued-operations-drain-slowly.md) | open |
-| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | open, fixed in part |
+| GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | fixed in part |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
 | GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries |
-| GW6, N4 | [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
-| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies |
-| N42 | [Two callers could keep all others out of a gateway](two-callers-filled-a-gateway.md) | fixed for two callers of a gateway |
+| GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies; N13's part CL3 is fixed |
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | BR1, BL1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
-| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | open in part |
+| CN4, CN12 | [A scanner misjudged whether its caller had a page](scanner-misjudged-who-had-a-page.md) | fixed in part; the rest is in the fault model |
 | K25 | [A catalog that is starved of processors commits nothing for a minute](starved-catalog-commits-nothing.md) | the limit on elections is fixed |
-| OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | fixed in part |
+| OT10, UN1, BS1 | [The index of backups and their folders disagreed](index-and-folders-disagreed.md) | OT10 is fixed in part, and the others are fixed |
 | BS3 | [A drop on exhausted disks gets a healthy server evicted](drop-without-room-evicts-a-server.md) | fixed in part |
-| BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | open |
 | BH4 | [Some of HBase's lists of filters get other answers than in HBase](hbase-filter-lists-differ.md) | fixed in part |
-| CO12 | [A takeover renews the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | open |
+| K39 | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md). [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed in part; the rest is in the fault model |
+| ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
+| CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
+| PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
+| CO17, CO18 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left). [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
+| N44 | [A revoked name still gets in at a node that lacks the list](one-certificate-cannot-be-revoked.md) | open |
 
 ## Fixed
 
 | id | what happened | status |
 |---|---|---|
+| N32 | [A leader of the catalog that few can call stays](leader-that-few-can-call-stays.md) | fixed |
+| CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
 | N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | fixed |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | fixed |
 | CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed |
@@ -89,7 +92,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO7 | [A server that answered too late for any client was never evicted](server-too-late-for-clients-was-kept.md) | fixed |
 | A1 | [On a secured HDFS no log could be fenced](secured-hdfs-could-not-fence.md) | fixed |
 | A5 | [A pause of the catalog unseated its leader](pause-unseated-the-catalogs-leader.md) | fixed |
-| C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed |
+| C2, C3, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed |
 | C7, K31 | [Small operations killed every coordinator, and tokens were forgotten early](small-operations-killed-every-coordinator.md) | fixed |
 | C8, C9, T3, K10, P3 | [Quarantine kept harmless shards offline](quarantine-kept-harmless-shards-offline.md) | fixed |
 | C10, K15, K12 | [Operations that never ended, and held up the drop](operations-that-never-ended.md) | fixed |
@@ -173,7 +176,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | E50 | [On HDFS, rival fences once took two old copies for the whole log](hdfs-rival-fences-took-two-old-copies.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](abandoning-threw-away-a-readable-log.md) | fixed |
-| F3, K3 | [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | fixed |
 | F4 | [Repair deleted the last good copy of a file](repair-deleted-the-last-copy.md) | fixed |
 | F5 | [Data that could be read was called lost](readable-data-called-lost.md) | fixed |
 | F6 | [One rotten bit in the leader's snapshot could stop the catalog](rotten-snapshot-kept-a-member-behind.md) | fixed |
@@ -225,14 +227,12 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K21 | [When most heirs crept, they kept their shards without a limit](creeping-heirs-kept-their-shards.md) | fixed |
 | K24 | [A coordinator that alone was slow was not replaced](slow-coordinator-was-not-replaced.md) | fixed |
 | K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed |
-| K29 | [Clients share a port and its threads with nodes](clients-share-a-port-with-nodes.md) | fixed |
+| K29 | [Clients share a port and its threads with nodes](clients-share-a-port-with-nodes.md). [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
 | K30 | [With Hadoop's default settings a lost rack stopped the whole cluster, and an open log could lose writes](hdfs-defaults-make-a-lost-rack-slow.md) | fixed |
 | K32 | [A small server took versions that it then refused to return](large-versions-refused.md) | fixed |
 | K35 | [A failed sync was forgotten at a restart](failed-sync-forgotten-at-a-restart.md) | fixed |
 | K36 | [Giving up a lost part of a log cost more than was lost](some-losses-cost-more-than-was-lost.md) | fixed |
 | K37 | [A forgotten vote could elect a leader that undid a change](forgotten-vote-elected-a-leader.md) | fixed |
-| K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md) | fixed |
-| K39 (the nodes' half) | [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed |
 | K40 | [Standbys that cannot reach their storage kept new clients out](starting-standbys-keep-new-clients-out.md) | fixed |
 | L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](client-hung-for-good.md) | fixed |
 | L2, L4, L5, L6 | [Requests waited out their whole timeout, though they could be answered or refused](requests-waited-out-their-timeout.md) | fixed |
@@ -271,7 +271,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | S20 | [Writes stopped when there had been no coordinator for long](writes-stop-without-a-coordinator.md) | fixed |
 | S21 | [A large write was passed by newer ones again and again](large-writes-were-passed-again-and-again.md) | fixed |
 | S30 (a fault of a benchmark) | [The server's benchmark replayed a log that had been trimmed](server-benchmark-replayed-a-trimmed-log.md) | fixed |
-| T2, K20 | [An overload outlasted its cause by more than 10 s](overload-outlasted-its-cause.md) | fixed |
+| T2 | [An overload outlasted its cause by more than 10 s](overload-outlasted-its-cause.md) | fixed |
 | T10 | [The file service's simulation killed the wrong client, and then never ended](simulation-killed-the-wrong-client.md) | fixed |
 | U1 | [A scan went on in another table of the same name](work-went-on-in-a-namesake.md) | fixed |
 | U4, U7 | [Files as people save them were misread](files-as-people-save-them.md) | fixed |
@@ -282,7 +282,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | X1 | [One ping halted any node](one-ping-halted-any-node.md) | fixed |
 | X2, X4 | [A silent caller kept others' requests out](silent-callers-kept-others-out.md) | fixed |
 | X3 | [A few small reads hung a gateway, long after their caller had left](regex-on-empty-values-hung-a-gateway.md) | fixed |
-| X5, and the part of K28 about open connections | [An expired certificate still got in](expired-certificates-got-in.md) | fixed |
+| X5 | [An expired certificate still got in](expired-certificates-got-in.md) | fixed |
 | X7, K14 | [Memory outside the heap had no budget](buffers-had-no-budget.md) | fixed |
 | X8 | [A client whose clock was far behind had its outcomes forgotten early](slow-clock-lost-its-outcomes.md) | fixed |
 | X9 | [Replacing the authority cut off every running client](new-authority-cut-off-clients.md) | fixed |
@@ -293,9 +293,9 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | none (a fault of a test) | [The simulated months failed by chance](months-test-failed-by-chance.md) | fixed |
 | none (a fault of the harness) | [A drill's pause waited for a process that was not its own](pause-waited-for-a-stranger.md) | fixed |
 | none (the end of the hunt's notes on the coordinator) | [One exception would have stopped the coordinator's tick for good](tick-stopped-for-good.md) | fixed |
-| none; one of the small points beside R3 | [A client's id came from an ordinary random source](clients-ids-could-repeat.md) | fixed |
-| none; one of the small points beside X3 | [Stored control characters reached the terminal](control-characters-reached-the-terminal.md) | fixed |
-|  | [Lowering a limit deleted cells with no question](lowered-limit-asked-nothing.md) | fixed |
+| none | [A client's id came from an ordinary random source](clients-ids-could-repeat.md) | fixed |
+| none | [Stored control characters reached the terminal](control-characters-reached-the-terminal.md) | fixed |
+| none | [Lowering a limit deleted cells with no question](lowered-limit-asked-nothing.md) | fixed |
 | none | [An operator's compaction waited for a minute after each recovery](operators-compaction-waited-after-a-recovery.md) | fixed |
 | none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |
 | BK3, BK5 (N3), BK8, BK9 (AS2), UP10 (DR9), AS1 | [A backup was listed as complete, and could not be restored](complete-backup-could-not-be-restored.md) | fixed |
@@ -303,7 +303,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BK1, BK2, BK4 (DR2), BK10, BK13, PC13, N41 | [Backups and restores took all the memory, room and time that they liked](backups-and-restores-had-no-bounds.md) | fixed |
 | BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |
 | OP4, OP5, OP6 | [After an empty variable, or in another locale, a command deleted the wrong thing](empty-variable-or-locale-deleted-the-wrong-thing.md) | fixed |
-| OP7 (N20) | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
+| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
 | UP1, UP2 | [One invalid name froze all of a client's maps](an-invalid-name-froze-every-map.md) | fixed |
 | GU1 | [A reader's false clock readings deleted cells](false-clock-readings-deleted-cells.md) | fixed |
 | GU2 | [A writer vouched for a wrong wall clock](a-writer-vouched-for-a-wrong-wall-clock.md) | fixed |
@@ -312,7 +312,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC10, PC19, N2 | [A change acted on cells that a read had seen go](change-acted-on-cells-that-a-read-had-seen-go.md) | fixed |
 | CL2 (N15), CL4, CL5, DA1, RC4 | [A scan ended normally with rows missing, repeated or out of order](scan-ended-normally-with-wrong-rows.md) | fixed |
 | CL1 (N1), CL11, CL12, CL18 | [What a caller did with a future or a thread changed what the client sent](callers-futures-steered-a-batch.md) | fixed |
-| CL3 (N13), CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |
+| CL3, CL10, CL13, DA11 | [Work went on in a new family of the same name, or was refused an added one](pin-knew-no-names.md) | fixed |
 | CO1 | [A table of milliseconds lost versions after the time went back](milliseconds-lost-versions-behind-the-floor.md) | fixed |
 | PC18 | [A plain and a bulk import made different tables](two-imports-differed.md) | fixed |
 | GU4, GU5 | [Held questions and watches filled the coordinator's heap](held-questions-filled-the-coordinator.md) | fixed |
@@ -326,7 +326,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC4 | [A deadline stood still while no coordinator was active](deadline-stood-still-in-an-outage.md) | fixed |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed |
 | SN4, SN5, RC3 | [A cancelled load was attached, and a snapshot that was kept expired](two-procedures-decided-one-thing.md) | fixed |
-| SN16, N12, BK4 | [Every undo was given up for a shortage that passed by itself](undo-gave-way-for-nothing.md) | fixed |
+| SN16, N12 | [Every undo was given up for a shortage that passed by itself](undo-gave-way-for-nothing.md) | fixed |
 | SN3, RC1, UP3 | [A second try denied what the first had done](retry-denied-what-had-happened.md) | fixed |
 | SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
 | PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
@@ -350,7 +350,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
 | AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
 | GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
-| GW20 (N20) | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
+| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
 | N59 | [A new node used a catalog that was too old to tell its format](catalog-that-told-no-format-was-used.md) | fixed |
 | GW19 | [The alteration of another family began a wide row's read again](other-familys-alteration-restarted-a-row.md) | fixed |
 | GW18 | [A gateway uploaded a large write many times over a slow link](large-write-was-uploaded-many-times.md) | fixed |
@@ -386,7 +386,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
 | ST3 | [A seal on full disks needed room for a whole segment](seal-needed-room-for-a-whole-segment.md) | fixed |
 | ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
-| ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed |
 | SR2, SR3, ST5, ST15 | [Tries with a fixed time never ended on slow disks and links](slow-storage-was-taken-for-dead.md) | fixed |
 | OT4 | [One place that hung kept every lane for copies](hung-place-kept-every-lane.md) | fixed |
 | OT5 | [The mark of a failed scan became part of a row's key](failed-scans-mark-became-a-key.md) | fixed |
@@ -396,11 +395,10 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | AS8 | [The end of a stream overtook the calls that waited on it](streams-end-overtook-its-frames.md) | fixed |
 | SN15 | [An operation kept healthy shards closed until its deadline](healthy-shards-stayed-closed.md) | fixed |
 | SN14 | [`lost abandon` did not end for a file whose rows had been deleted](lost-file-outlived-its-truncation.md) | fixed |
-| BK14, N51 | [A backup held its table for as long as it copied](backup-held-its-table.md) | fixed |
+| BK14 (N51, DR5) | [A backup held its table for as long as it copied](backup-held-its-table.md). [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | fixed |
 | PC14, PC15 | [One held table's queue stopped the operations of others](one-queue-starved-other-tables.md) | fixed |
 | SR5, N31 | [One shard that could not open stopped all balancing](one-shard-stopped-all-balancing.md) | fixed |
 | PC17, OP14, N50, CL16 | [Operations completed when they should not have, or gave the wrong reason](outcomes-that-were-not-so.md) | fixed |
-| K34 (moves in the coordinators' log) | [A shard whose move was undone stayed offline](undone-move-left-its-shard-offline.md) | fixed |
 | SR4, N30 | [With no coordinator and no catalog, tables with a limit on age were refused](no-record-of-the-time-stopped-tables.md) | fixed |
 | C4's fix | [A put from a slow clock waited 70 s for its refusal](slow-clock-waited-for-its-refusal.md) | fixed |
 | CO4 | [A fast clock enlarged its own allowance for drift](fast-clock-enlarged-its-own-allowance.md) | fixed |
@@ -408,13 +406,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | DA4, DA9 | [Long reads within one row began again with each try](long-reads-began-again.md) | fixed |
 | CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
-| CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed |
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed |
 | CN13 | [A batch was held to a family that had long been dropped](batch-was-held-to-an-old-guess.md) | fixed |
 | BR2 | [Idempotency tokens made a shard refuse new writes](tokens-crowd-out-new-writes.md) | fixed |
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
 | none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |
-| K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
 | SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
 | PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
 | PC21 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |
@@ -438,12 +434,10 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
-| OT8, OT12 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
+| OT8, OT12, BS2 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
 | CO16 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
 | RD40 | [Two builds made different schemas of one log](builds-replayed-an-undo-differently.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
-| CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
-| PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | PC22 | [A successor forgot the room of a running restore](successor-forgot-a-restores-room.md) | fixed |
 | PC23 | [Slow backups held every lane for a whole file](slow-backups-held-every-lane.md) | fixed |
 | OT13, CO14 | [An undo was deleted for room that it did not take](handovers-counted-as-disk.md) | fixed |
@@ -451,7 +445,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4, CN22 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
-| BK14 (N51, DR5) | [An alter that waits for a backup holds up its table's splits and moves](alter-behind-a-backup-stops-splits.md) | fixed |
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed |
 | RD2, RD3 | [A large bulk load cost the coordinator unbounded memory and time](large-loads-outgrew-the-coordinator.md) | fixed |
 | RD4 | [A refusal for want of a version denied a copy that was still on its way](early-refusal-spoke-for-a-late-copy.md) | fixed |
@@ -474,6 +467,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD25 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | fixed |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
-| CO17 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left) | open |
-| CO18 | [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |

@@ -14,4 +14,6 @@ Found by: an independent test of roles and limits at `67bf8071`.
 
 **Tests.** In `LowRolesTest`, `aMonitorsStoppedClockKeepsNoCellAliveNorDoesAReadersPassingWord` was seen to fail with no check of the role, and `aConnectedReaderKeepsAFastClockFromExpiringACellEarly` under the first attempt.
 
+**Cost.** A monitor's clock no longer keeps a lone machine's fast one from expiring cells early.
+
 **What is left.** A connected reader can slow expiry on a lone machine. A sound reader beside a fast node sends the same messages, at the same times by that node's clock, as a false reader beside a sound one. Expiry is early in the first case or late in the second, and only late loses nothing. `aConnectedReaderWithASlowClockKeepsNoCellAlive` sends those same messages, and is marked as a known bug.

@@ -8,6 +8,6 @@ Found by: an independent test of backups at `67bf8071`.
 
 **Cause.** A backup holds its table for the whole copy, although only its snapshot needs it, and nobody may pass the alter that waits.
 
-**The cure that is not built** is to hold only the snapshot while copying. The engine cannot release a lock early.
+**Fix and cost.** A backup now holds only its snapshot while it copies. That had to wait until the engine could release a lock early, and [the later page](backup-held-its-table.md) has the cost.
 
 **Test.** `BackupTest.anAlterThatWaitsForABackupHoldsUpNoSplit` was an expected failure until then.

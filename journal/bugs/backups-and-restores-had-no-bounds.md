@@ -20,4 +20,4 @@ so the room comes from a new call to each file node. A server is not told the fo
 
 **Tests.** All of `BackupLimitsTest`, `BackupTest.onlyAFewBackupsToOnePlaceRunAtOnce`, and in `FolderRepositoryTest`, `aHeaderOrManifestOfAnImpossibleLength…` and `nothingIsWrittenIntoANodesOwnFolder`. All failed without their fixes.
 
-**Cost.** A fifth backup to a place waits for one of four, and holds its table's lock meanwhile. Operations with very low rates can hold all of a server's lanes for the length of a file each.
+**Cost.** A fifth backup to a place waits for one of four, and holds its table's lock meanwhile. Operations with very low rates could hold all of a server's lanes for the length of a file each, and [now share them](slow-backups-held-every-lane.md).

@@ -1,6 +1,6 @@
 # A coordinator on the wrong storage misled new clients
 
-Id: K39 (the coordinator's half). Status: fixed.
+Id: K39 (the coordinator's half). Status: fixed, but for [a client that is not given the cluster's id](#why-plain-addresses-cannot-tell).
 
 Found by: a review, by reading.
 

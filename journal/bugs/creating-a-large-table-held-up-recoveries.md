@@ -10,4 +10,6 @@ Found by: [the runs of the coordinator at scale](../decisions/coordinator-at-sca
 
 **Fix.** From cluster version 7 on, a table is [added 4,096 shards at a time](../decisions/maps-for-thousands.md). The bug stayed on the list only because the older page was read without the newer.
 
+**Cost.** The whole creation takes longer, since each slice waits until the one before serves.
+
 **Test.** `LargeTableTest.aTableIsMadeInSlicesThatATakeoverCarriesOn`, seen to fail without the slices. An attempt to measure turns by their looks at the clock was dropped, since placing a shard takes none.

@@ -16,7 +16,7 @@ A renewal was checked by the issuer's name, and not by its signature.
 
 Each signature of the chain is verified. A renewal that is not yet valid waits too, while the old certificate serves. Both raise the alert for credentials.
 
-A certificate that an outside authority has soundly issued without the name `refloat-node` is still taken up.
+A certificate that an outside authority has soundly issued without the name `refloat-node` was still taken up, until [RD22](renewal-lacked-the-nodes-name.md).
 
 ## Tests
 

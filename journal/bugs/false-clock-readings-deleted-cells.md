@@ -13,7 +13,7 @@ Found by: an independent test of roles and limits at `67bf8071`.
 - A clock beyond 2^60 microseconds is refused, or passed over in a write. A reading counts only within the range that the node has given out.
 - No gain reaches back past the last moment at which another machine had a say. Without that, a caller could show one clock in two short spells of solitude, and have all the time between them taken off every age. We found that while fixing the overflow.
 - `TimeSteps` saturates, and never goes by a line above the present one. That also disarms a wrapped line that is stored already, and a gain that an older server reports.
-- Under TLS [only a writer's clock counts](a-monitor-stopped-expiry.md).
+- Under TLS [only a writer's clock counts](a-monitor-stopped-expiry.md). That was later widened to a connected reader's.
 
 The coordinator does not bound a server's gain again, since it cannot know for how long that server was alone. Cells that were deleted do not come back.
 

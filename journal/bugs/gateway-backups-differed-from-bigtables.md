@@ -8,7 +8,7 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 
 **Cause.** Both followed Refloat's snapshots. In Bigtable a restored table inherits no rule for garbage, and the newest backup comes first.
 
-**Fix.** The clone has no limit on age, and a second operation lifts those on versions. If only that fails, the call ends `UNKNOWN` and says so. Lists go by time and name, which make a page's token. A damaged snapshot is no longer shown as `READY`, which has no test.
+**Fix.** The clone has no limit on age, and a second operation lifts those on versions. If only that fails, the call ends `UNKNOWN` and says so. From cluster version 10 [the clone does both](restore-was-left-half-done.md). Lists go by time and name, which make a page's token. A damaged snapshot is no longer shown as `READY`, which has no test.
 
 **Tests.** `BackupsTest.aRestoredTableHasEveryCellOfTheBackupAndNoRuleForGarbage` and `theNewestIsListedFirstOnPagesOfAnySize`, both seen to fail.
 

@@ -9,7 +9,7 @@ Found by: an independent test of the gateway at `67bf8071`, with real processes.
 **Cause.** The gateway gave operations no deadline, so they had ten minutes. A call's end stopped only the submission.
 
 **Fix.** Every change to a table or backup gets what is left of its call's time, and `Admin.run` cancels it when the caller leaves. A deadline alone misses a caller that cancels, and a cancellation alone misses a gateway that dies.
-A submission carries no age, so time on its way to the coordinator is covered only by the cancellation.
+A submission carried no age, so time on its way to the coordinator was covered only by the cancellation, until [CN11](stale-submission-was-carried-out.md).
 
 **Tests.** `AbandonedAttemptTest.anOperationHasItsCallersDeadline` and `anOperationThatWaitsIsCancelledWhenItsCallerLeaves`. Both were seen to fail.
 

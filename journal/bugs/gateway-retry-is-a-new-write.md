@@ -15,4 +15,4 @@ A delete of a range of time may take several tries, and a condition that was not
 
 **Tests.** `RetriedWriteTest`. Those with a token were seen to fail, and those without are expected to.
 
-**Cost.** A token takes about 300 bytes of its shard's dedup table for half an hour, so a flood of them makes the shard forget all outcomes sooner. A batch joins no entry that has one.
+**Cost.** A token takes 24 bytes ([at first about 300](tokens-crowd-out-new-writes.md)) of its shard's dedup table for half an hour, so a flood of them makes the shard forget all outcomes sooner. A batch joins no entry that has one.

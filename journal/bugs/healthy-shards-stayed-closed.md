@@ -14,4 +14,4 @@ A step that reopens shards stops waiting for a recovery after 20 s. A watchdog o
 
 **Test.** `HeldUpOperationsTest.aRestoreLetsAHealthyShardServeWhileAnothersLogCannotBeFenced` failed with "its shard is closed".
 
-**Cost.** An operation whose shards need over 45 s to close is rolled back. A new coordinator counts the 45 s anew.
+**Cost.** An operation whose shards need over 45 s to close is rolled back. A new coordinator counted the 45 s anew, until [CO12](takeover-renews-the-limit-on-closing.md).

@@ -14,7 +14,7 @@ The fix of BK1 and BK2 gave each server four to eight lanes for all its copies. 
 
 ## Fix
 
-No place gets a server's last lane. To take lanes back from stuck threads was rejected: their buffers stay, so memory would again have no bound. Two places that hang together can still hold all lanes.
+No place gets a server's last lane. To take lanes back from stuck threads was rejected: their buffers stay, so memory would again have no bound. Two places that hang together could still hold all lanes, until [OT9](two-hung-places-took-every-lane.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A writer waited for the catalog though it had a spare that needed none
 
-Id: ST10. Status: fixed.
+Id: ST10. Status: fixed in part.
 
 Found by: an independent test of the file service at `67bf8071`.
 
@@ -18,6 +18,10 @@ When a claim is a second late, the writer also tries any spare that it can enter
 
 `StalledStorageTest.withNoCatalogALogLeavesADeadNodeForASpareThatNeedsNoClaim` was seen to fail with neither part, and with only the first.
 
+## What it cost
+
+A writer keeps that successor for longer. Nothing was measured.
+
 ## What is left
 
-On three racks, a log still waits for the catalog if the dead node also has a copy of its successor, or a whole rack is lost. The fault model lists the catalog as needed.
+On three racks, a log still waits for the catalog if the dead node also has a copy of its successor, or a whole rack is lost. The fault model lists the catalog as needed. [A later page](keeper-on-an-empty-disk-denied-a-spare.md#why-such-a-writer-waits-st10) has the reason, and `StalledStorageTest` the expected failure.

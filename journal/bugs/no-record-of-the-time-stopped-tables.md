@@ -12,4 +12,4 @@ Found by: an independent test of slow and failing parts at `67bf8071`.
 
 **Tests.** `RunningTimeTest.whileTheTimeCannotBeRecordedNoExpiredCellIsShownAndAllTablesAreServed` and the two before it were seen to fail.
 
-**Cost.** None. If everything then loses power, the unrecorded time counts as part of that outage, as it did before.
+**Cost.** None. If everything then loses power, the unrecorded time counts as part of that outage, as it did before. [Cluster version 10 cures that](unrecorded-time-was-forgotten.md).

@@ -1,6 +1,6 @@
 # One certificate could not be revoked
 
-Id: K28. Status: fixed.
+Id: K28, N44. Status: K28 is fixed, and N44 is open.
 
 Found by: a review, by reading.
 

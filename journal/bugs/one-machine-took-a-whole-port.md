@@ -4,7 +4,7 @@ Id: N42, N43, N37. Status: open in part.
 
 Found by: reviews of earlier fixes, by reading.
 
-**How it showed.** A port bounds its connections, streams and bytes, but made room at the cost of the oldest or the largest single connection. So a machine with many small connections had another's busy one closed (N43).
+**How it showed, and the cause.** A port bounds its connections, streams and bytes, but made room at the cost of the oldest or the largest single connection. So a machine with many small connections had another's busy one closed (N43).
 One that kept sending megabytes had others' unfinished requests reset (N42). And with a heap of 800 MB or more, clients that filled every share left a server's log 81 MB of buffers, where it can need 96 (N37).
 
 **Fix.** `ConnectionLimit` chooses the machine that has the most, and then one of its connections. `HeldBytes` does the same among messages, unless one has been held for over 5 s. Without that exception, three silent machines could have kept out a larger request for minutes.

@@ -1,6 +1,6 @@
 # `lost abandon` gave up more than was shown if the last node went away after the order
 
-Id: F15. Status: fixed.
+Id: F15, N8. Status: fixed.
 
 Found by: a tester, with real processes, who attacked the fix for [S14](damaged-file-is-given-up-whole.md). It was what was left of that bug and of [F21](abandoning-dropped-a-file-whose-node-paused.md).
 

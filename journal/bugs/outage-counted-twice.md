@@ -18,4 +18,6 @@ Each inherited step is shortened by what a step of the restoring cluster makes u
 
 The plain union of the two was proposed, and is not safe. A step that ends earlier also stops counting earlier, so a cell would expire early. Where two clusters were off together and the restoring one came back first, their outages therefore still add up.
 
+Cost: not measured.
+
 Test: `InheritedStepsTest`, seen to fail without the fix.

@@ -1,6 +1,6 @@
 # An overload outlasted its cause by more than 10 s
 
-Id: T2, K20. Status: fixed.
+Id: T2, K20. Status: T2 is fixed, and K20 was [not reproduced](quiet-table-slows-under-overload.md).
 
 Found by: the independent hunt at `0c425d1a`.
 

@@ -16,4 +16,8 @@ The scrubber called every copy damaged that had bytes after its last valid frame
 
 Padding is left out. A torn frame cannot be told from damage by its node, so the catalog answers each report with whether it counted on the missing bytes, and only then is it counted.
 
-`NodeHealthTest.whatACrashLeavesBehindALogIsNoDamage` was seen to fail without the fix. While the catalog is away, damage is counted late.
+`NodeHealthTest.whatACrashLeavesBehindALogIsNoDamage` was seen to fail without the fix.
+
+## What it cost
+
+While the catalog is away, damage is counted late.

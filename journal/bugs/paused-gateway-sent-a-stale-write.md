@@ -33,6 +33,7 @@ That does not say *which* call is repeated, but it says that some caller gave up
 From cluster version 10, each copy says when its caller last answered, and a retry says when it reached its gateway. `RetriedRows` refuses a copy whose answer is older than its row's last retry, and the gateway sends it again with a newer one.
 The check is made as the change begins, so it also covers one that was queued in the server. Both times are put on the server's monotonic clock, each erring to the safe side.
 Nothing is stored. A shard's opening counts as a retry of all its rows, and so does the latest retry for which a server had no more room.
+That starved a busy row's other writers, so a retry now [turns away only like changes](retries-starved-a-busy-row.md).
 
 | weighed on paper | why not |
 |---|---|

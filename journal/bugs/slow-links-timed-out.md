@@ -18,4 +18,4 @@ Two other cures were weighed and not built. Doubling the time of each try spends
 **Tests.** `SlowTransferTest`, and `UnreadRepliesTest.aSlowReaderThatHoldsUpOnlyItselfKeepsItsReply`. They were seen to fail with the longer patience taken out.
 
 **Cost.** Up to five pings a second on a connection that carries large requests. Any HTTP/2 peer answers them, so they need no cluster version, but an older server sends none, and a slow upload to it still times out.
-A server that is short of memory for another caller's reads still drops a large reply after 5 s, even one that is leaving slowly.
+A server that is short of memory for another caller's reads still drops a large reply after 5 s, unless, [since CN9](slow-transfers-are-still-cut-off.md), it is leaving at 2 Mbit/s or more.

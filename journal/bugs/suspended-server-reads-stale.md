@@ -10,7 +10,7 @@ server woke, it answered reads with the old ones. The hunt's reproduction is `Su
 **Cause.** Each append let the server answer reads for 50 ms, by its monotonic clock. That clock stands still while a machine is
 suspended, so the woken server thought that it had some of its lease left. A hypervisor can stop the wall clock too, so no second clock would help.
 
-**Fix.** The default lease is 0. After it has read, a server asks storage whether its log is still unfenced, and answers only then.
+**Fix.** The default lease is 0, and [by now no lease spares a confirmation](lease-outlasts-a-suspension.md). After it has read, a server asks storage whether its log is still unfenced, and answers only then.
 Reads that come while one such question is under way share the next (`FenceCheck`).
 
 - The file service has a new call, `Confirm`. A file node answers it from memory, if the token for the log's current segment is still good. Every copy must say

@@ -1,6 +1,6 @@
 # After a takeover on full disks, a drop made no room
 
-Id: CO16. Status: fixed.
+Id: CO16, CO17, CO18. Status: CO16 is fixed, and [the others](#what-is-left) are open.
 
 Found by: an independent test of the core at `99824313`, on real processes, and the promises' scenario `full`.
 

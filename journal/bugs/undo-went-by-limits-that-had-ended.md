@@ -18,7 +18,7 @@ If a limit was raised since the snapshot, the undo gives its range a list of for
 
 | option | verdict |
 |---|---|
-| Refuse, and name the clone | The undo is promised. Kept only below cluster version 9, past 100 such ranges in a family, and where a family's name has gone to another |
+| Refuse, and name the clone | The undo is promised. Kept only below cluster version 9, past [a limit](undos-swelled-the-schema.md) that was at first 100 such ranges in a family, and where a family's name has gone to another |
 | Rewrite the files as they return | An undo would take as long as a compaction |
 | **Former limits by range** | Chosen |
 
