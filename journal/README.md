@@ -129,7 +129,7 @@ The rest of this page lists every decision, by area.
 - [The server's write path: one log, one queue, no timer](decisions/server-write-path.md)
 - [The client: whose timeout is the blackout, and how far back a shard remembers](decisions/client-retries.md)
 - [A server gives up rather than repairs](decisions/server-incarnations.md)
-- [The read lease: when it starts, and when it is checked](decisions/server-read-lease.md). *The lease is now off by default.*
+- [The read lease: when it starts, and when it is checked](decisions/server-read-lease.md). *Storage now confirms every read, whatever the lease.*
 - [Which ways of confirming a read are safe](decisions/confirming-reads.md). Only all three copies, asked after the request arrived.
 - [Rows that do not fit in one reply](decisions/wide-rows.md)
 - [Why `twentieth` did not carry its load](decisions/client-carrying-the-load.md). The cause was one lock in the client.

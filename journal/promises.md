@@ -12,12 +12,12 @@ Users have [the guarantees](../docs/using/guarantees.md) and [the manual's fault
 Every promise holds through any number of crashes, pauses, partitions and power cuts of any nodes, through messages
 that are lost, late, reordered or [doubled](runs/independent-hunt-answers.md#four-more-found-by-reading-and-closed-later), through slow or full disks, and through wall clocks that jump. Among one file's copies, one disk
 between repairs may be lost, old or corrupt. A disk that loses what it had synced counts as old. [Past that](../docs/using/fault-model.md#what-no-system-could-do), Refloat must stop with a clear error where the loss can be
-seen. As shipped, no read is stale even if a server's clocks stand still. A read lease (`--lease-ms`) gives that up: it assumes that monotonic clocks run at nearly the same rate.
+seen. No read is stale even if a server's clocks stand still, [whatever `--lease-ms` says](bugs/lease-outlasts-a-suspension.md).
 A cell that any answer has left out as expired [never comes back](decisions/horizons.md), whatever any clock does.
 No wall clock can make a cell that a server stamped expire early: its age is the [time for which the cluster has run](decisions/cluster-time.md).
 Nor can one machine's monotonic clock that [stands still, leaps or runs fast](decisions/anchored-clocks.md). That promise takes a second machine with a server, a coordinator or a file node.
 These open bugs remain: [a fast clock is believed if it is the only one](bugs/very-fast-clock-is-believed.md), and a server that is stopped together with every clock that it can ask [can give timestamps that are behind](bugs/woken-machine-stamps-in-the-past.md).
-For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are refused after 7 s](bugs/expired-cells-shown-while-time-is-unrecorded.md).
+For that, a server refuses tables with a limit on age while no coordinator, no other server and no file node [confirms its time](bugs/last-server-refuses-tables-with-an-age.md), an open bug on HDFS. After a pause it then refuses writes to any table. While neither a coordinator nor the catalog can record the time, tables with a limit on age [are still served](bugs/no-record-of-the-time-stopped-tables.md).
 Timestamps are true only while most machines are up and their wall clocks are [not wrong alike](bugs/timestamps-without-right-clocks.md), for over a minute or when every node starts afresh. That is an open bug.
 On HDFS no write is lost if the NameNode [lets no lease expire](../docs/operating/hdfs.md), which each process checks when it starts. A log whose lease did expire is refused with an error.
 
