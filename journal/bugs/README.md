@@ -19,6 +19,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N26 | [Slow links put off a start or a takeover](slow-links-put-off-a-start.md) | fixed in part |
 | N39, N57 | [On HDFS, files wait for a hung disk, and logs for a slow one](hdfs-waits-for-a-bad-disk.md) | open |
 | N27 | [A long read adds up the outages that it meets](long-read-adds-up-outages.md) | open |
+| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed in part |
 | N24 | [Cells do not age while the whole cluster is off](cells-do-not-age-while-the-cluster-is-off.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](woken-machine-stamps-in-the-past.md) | open, and in the fault model |
 | C48 | [A monotonic clock that runs at many times its rate expires cells early](very-fast-clock-is-believed.md) | open, and in the fault model |
@@ -78,7 +79,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO12 | [A takeover renewed the limit on keeping shards closed](takeover-renews-the-limit-on-closing.md) | fixed |
 | N21 | [With a lease, a suspended server returns overwritten values](lease-outlasts-a-suspension.md) | fixed |
 | CN8 | [A slow upload is taken for a slow clock](slow-upload-looks-like-a-slow-clock.md) | fixed |
-| CN10 | [Time that was served but not recorded was forgotten after a full stop](unrecorded-time-was-forgotten.md) | fixed |
+| BT3 | [One silent server held up a cold start for 15 s](silent-server-held-up-a-cold-start.md) | fixed |
 | SD2, SD3 | [One machine's leap of both clocks was believed](one-leap-was-believed.md) | fixed |
 | BC5 | [Slow readers hold up a fast client's scan](slow-readers-hold-up-a-fast-scan.md) | fixed |
 | CN20 | [An idle gateway missed an upgrade](idle-gateway-missed-an-upgrade.md) | fixed |

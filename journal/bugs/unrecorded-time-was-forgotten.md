@@ -1,6 +1,6 @@
 # Time that was served but not recorded was forgotten after a full stop
 
-Id: CN10. Status: fixed, from cluster version 10.
+Id: CN10. Status: fixed in part, from cluster version 10.
 
 Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
@@ -30,7 +30,13 @@ Only the last was built.
 ## Cost
 
 Entries are 18 bytes longer and are copied once more, while the time is unrecorded. After a stop of everything, a cluster with a limit on age waits with its cold start until every former server's log is fenced and read.
-That wait has the same limit as the wait for a silent server. A log that cannot be read by then is left out, and its time is lost unless another has it.
+That wait ends after 10 s. At first it also [waited in vain for a silent server](silent-server-held-up-a-cold-start.md).
+
+## What is left
+
+A log that cannot be read within 10 s is left out, and its time is lost unless another has it. `theTimeInSuchALogCountsOnceItCanBeRead` is the expected failure.
+By reading, so are the logs of silent servers if those are the majority while most machines agree on the time: the cold start is then due after 3 s, and their eviction after 6 s.
+A longer wait would keep every table offline. A cure must correct the time after the cold start.
 
 ## Tests
 

@@ -112,7 +112,6 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     roster = new CoordinatorRoster(coordinators);
     metrics = new ClusterMetrics(term.metrics(), term.storage(), loads, detector);
     operationLog = new OperationLog(term.environment().metrics());
-    time = new Timekeeping(term, clocks, settings.trustClocks());
 
     var evictions =
         new Evictions(
@@ -121,6 +120,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     var muster = new PlacementGate(detector, term.timeouts(), lost.rollCall(), lost::holdsBack);
     var leases = new LeaseExpiries(term.environment());
     vigil = new LivenessMonitor(term, detector, evictions, topology, this::prepareForLossOf);
+    time = new Timekeeping(term, clocks, settings.trustClocks(), vigil::evictSilent);
     var tails = new WalSplitPlanner(detector, settings.shortTailBytes());
     assignments = new AssignmentDriver(term, detector, muster, loads, leases, tails);
     stopPreparing = term.silence().subscribe(silent -> planHeirsOf(silent.suspected()));

@@ -114,7 +114,10 @@ class ExcessTest {
             evictions,
             new ReportedLoads(),
             new Timekeeping(
-                term, new Timekeeping.Host(new ProcessClocks(node), "c", List::of), false),
+                term,
+                new Timekeeping.Host(new ProcessClocks(node), "c", List::of),
+                false,
+                (_, _) -> {}),
             new LostAssignments(term, evictions));
 
     assertThat(

@@ -56,6 +56,11 @@ final class EvictionRule {
     }
   }
 
+  /** For a trouble whose spread the caller knows better. Nobody gets more than the plain limit. */
+  boolean blamesAmid(Spread spread, ServerHealth server, long now) {
+    return spread.spares(quorum) && server.shows(cause, now) && now - server.onset(cause) > limit;
+  }
+
   boolean blames(ServerHealth server, long now) {
     return hasQuorum
         && server.shows(cause, now)

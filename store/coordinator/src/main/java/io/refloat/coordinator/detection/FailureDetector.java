@@ -377,9 +377,30 @@ public final class FailureDetector {
     return dead;
   }
 
+  /**
+   * Those that have been silent for too long, given that so many others answer. {@link #tick}
+   * cannot tell while those others are still joining, since it does not count them.
+   */
+  Map<IncarnationId, Diagnosis> findSilentBeside(int answering) {
+    int silent = count(SILENT);
+    var spread = new Spread(silent, silent + answering, answering == 0);
+    var dead = new TreeMap<IncarnationId, Diagnosis>();
+    servers.forEach(
+        (server, health) -> {
+          if (fatal.stream()
+              .anyMatch(it -> it.cause == SILENT && it.blamesAmid(spread, health, clock))) {
+            dead.put(server, diagnose(health, SILENT, spread));
+          }
+        });
+    return dead;
+  }
+
   private Diagnosis diagnose(ServerHealth health, DeathCause cause) {
+    return diagnose(health, cause, spreadOf(cause));
+  }
+
+  private Diagnosis diagnose(ServerHealth health, DeathCause cause, Spread spread) {
     Duration lasted = Duration.ofNanos(clock - health.onset(cause));
-    Spread spread = spreadOf(cause);
     return new Diagnosis(
         cause,
         lasted,

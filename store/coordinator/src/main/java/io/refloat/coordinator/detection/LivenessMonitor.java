@@ -150,6 +150,14 @@ public final class LivenessMonitor {
     }
   }
 
+  /** See {@link FailureDetector#findSilentBeside}. */
+  public void evictSilent(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, int answering) {
+    detector
+        .findSilentBeside(answering)
+        .forEach((server, why) -> evictions.evict(transaction, server, why));
+  }
+
   /**
    * How long the catalog has not answered the coordinator. Evicting a server for want of it helps
    * only if the coordinator can fence that server; until then, there is no need to ask.

@@ -254,7 +254,7 @@ final class ClusterClock {
    * The round could not decide. Returns the record of a cold start, if it is time for one.
    *
    * @param awaitsAServer one that may know the time has neither answered nor been evicted
-   * @param awaitsALog one that may have a mark has not been read
+   * @param awaitsALog that of a dead server may have a mark, and has not been read
    */
   Optional<TimeRecord> failed(
       Round round,
@@ -283,9 +283,10 @@ final class ClusterClock {
                 most.map(it -> it.offsetMicros() - vote.steps().shiftMicros()),
                 now.monotonic());
     Duration patience = timeouts.clockCatchUp();
-    if (anchored.voices(readings).isEmpty() ? awaitsALog : awaitsAServer) {
+    boolean hasVoices = !anchored.voices(readings).isEmpty();
+    if (hasVoices && awaitsAServer) {
       patience = timeouts.giveUp().plus(timeouts.longestGrace());
-    } else if (origin.mayHaveLostTime() && most.isEmpty()) {
+    } else if ((!hasVoices && awaitsALog) || (origin.mayHaveLostTime() && most.isEmpty())) {
       patience = timeouts.giveUp();
     }
     return (isFirst && most.isPresent()) || spell.hasWaited(micros(patience), now)

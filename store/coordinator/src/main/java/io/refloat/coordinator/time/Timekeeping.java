@@ -69,12 +69,18 @@ public final class Timekeeping {
     }
   }
 
+  /** Gives up the servers that have long been silent, while so many others answer. */
+  public interface SilentServers {
+    void evict(Transaction<ClusterState, ClusterChange, Effect> transaction, int answering);
+  }
+
   private record Begun(ClusterClock clock, ServerClocks servers) {}
 
   private final Term term;
   private final Host host;
   private final boolean trustClocks;
   private final LoggedMarks loggedMarks;
+  private final SilentServers silentServers;
 
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<IncarnationId, Long> stepsKnown = new HashMap<>();
@@ -89,7 +95,8 @@ public final class Timekeeping {
   private long storageAskedNanos;
 
   /** Does nothing until it is begun. */
-  public Timekeeping(Term term, Host host, boolean trustClocks) {
+  public Timekeeping(Term term, Host host, boolean trustClocks, SilentServers silentServers) {
+    this.silentServers = silentServers;
     this.term = term;
     this.host = host;
     this.trustClocks = trustClocks;
@@ -274,7 +281,14 @@ public final class Timekeeping {
                 it -> state.servers().isLiving(it.incarnation()) && !names.contains(it.name()));
     clock().electorate().replaced(replacedMachines(state));
     Stakes stakes = Stakes.in(state);
-    boolean awaitsALog = !stakes.ages().isEmpty() && (!loggedMarks.readAll(state) || awaitsAServer);
+    boolean needsMarks = !stakes.ages().isEmpty();
+    if (needsMarks
+        && clock().isUndecided()
+        && clock().anchored().voices(result.readings()).isEmpty()) {
+      // Those that are back join only once there is a time, which the others' logs may hold.
+      silentServers.evict(transaction, answered.size());
+    }
+    boolean awaitsALog = needsMarks && !loggedMarks.readAll(transaction.state());
     clock()
         .failed(round, result.readings(), stakes, awaitsAServer, awaitsALog)
         .ifPresent(

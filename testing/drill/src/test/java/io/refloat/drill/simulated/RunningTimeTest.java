@@ -89,6 +89,81 @@ class RunningTimeTest {
   }
 
   @Test
+  void soItDoesIfTheOwnerIsSilentWhichDelaysNoColdStart() {
+    for (int serversAreLateBy : List.of(0, 6)) {
+      run(
+          3,
+          ofSeconds(60),
+          cluster -> {
+            cluster.expireUnrecordedOnTheLastMachineAndCutPower("r");
+            cluster.silenceFrom(2);
+            List<Machine> back = cluster.machines.all.subList(0, 2);
+            back.getFirst().startCoordinator();
+            cluster.machines.client.admin().tables();
+            cluster.sleep(ofSeconds(serversAreLateBy));
+            back.forEach(Machine::restore);
+            cluster.sleep(ofSeconds(4));
+
+            assertThat(cluster.machines.mostColdStartsTold).as("cold starts").isEqualTo(2);
+            assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
+          });
+    }
+  }
+
+  @Test
+  void soItDoesWithinTenSecondsIfMostMachinesAreSilent() {
+    run(
+        5,
+        ofSeconds(60),
+        cluster -> {
+          cluster.expireUnrecordedOnTheLastMachineAndCutPower("r");
+          cluster.silenceFrom(2);
+          cluster.start(Duration.ZERO, 0, 1);
+          cluster.machines.client.admin().tables();
+          cluster.sleep(ofSeconds(11));
+
+          assertThat(cluster.machines.mostColdStartsTold).as("cold starts").isEqualTo(2);
+          assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
+        });
+  }
+
+  @Test
+  void aLogThatCannotBeFencedDelaysAColdStartByTenSecondsAtMost() {
+    run(
+        3,
+        ofSeconds(60),
+        cluster -> {
+          restartWithLogsOutOfReachForElevenSeconds(cluster);
+
+          assertThat(cluster.machines.mostColdStartsTold).as("cold starts").isEqualTo(2);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CN10", failsWith = "a cell that expired unread")
+  void theTimeInSuchALogCountsOnceItCanBeRead() {
+    run(
+        3,
+        ofSeconds(60),
+        cluster -> {
+          restartWithLogsOutOfReachForElevenSeconds(cluster);
+
+          assertThat(cluster.has("r")).as("a cell that expired unread").isFalse();
+        });
+  }
+
+  private static void restartWithLogsOutOfReachForElevenSeconds(Cluster cluster)
+      throws InterruptedException {
+    cluster.expireUnrecordedOnTheLastMachineAndCutPower("r");
+    cluster.machines.faultsOfStorage =
+        Faults.on(Faults.Call.FENCE, StorageLayout.SERVER_LOGS, new Faults.Fate.Refuse());
+    cluster.machines.all.forEach(Machine::start);
+    cluster.machines.client.admin().tables();
+    cluster.sleep(ofSeconds(11));
+    cluster.machines.faultsOfStorage = Faults.NONE;
+  }
+
+  @Test
   void whatIsWrittenWhileAMachinesClockIsBehindOutlastsItsMending() {
     run(
         1,
@@ -2019,6 +2094,21 @@ class RunningTimeTest {
         machines.all.get(index).setClockError(clockError);
         machines.all.get(index).start();
       }
+    }
+
+    void expireUnrecordedOnTheLastMachineAndCutPower(String row) throws InterruptedException {
+      moveTo(machines.all.getLast());
+      put(row);
+      machines.all.forEach(Machine::killCoordinator);
+      machines.faultsOfStorage =
+          Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+      sleep(ofMinutes(2));
+      cutPower(ofSeconds(1));
+    }
+
+    /** Calls to this machine and the later ones are not even refused. */
+    void silenceFrom(int first) {
+      machines.all.stream().skip(first).forEach(it -> simulation.links().isolate(it.toString()));
     }
 
     void restartAfter(Duration outage) throws InterruptedException {
