@@ -469,3 +469,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |
+| CO17 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left) | open |
+| CO18 | [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
+| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |

@@ -19,6 +19,9 @@ public interface RemoteCaller {
     return OptionalLong.empty();
   }
 
+  /** Moves {@link #waitedAtNanos} up to now, and then runs {@code onAnswer}, if it still waits. */
+  default void askAgain(Runnable onAnswer) {}
+
   /** If its call is a retry, a moment by which it had given up the earlier attempts. */
   default OptionalLong retriedAtNanos() {
     return OptionalLong.empty();

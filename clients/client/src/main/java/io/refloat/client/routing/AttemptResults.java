@@ -183,6 +183,21 @@ final class AttemptResults implements Dispatcher.Listener {
     } else {
       retries.retryLater(request, why, hint);
     }
+    if (refusal.getAskCaller()) {
+      retryOnceCallerAnswers(request);
+    }
+  }
+
+  /** On a row that is often retried, an answer is too old by the end of a pause. */
+  private void retryOnceCallerAnswers(Request request) {
+    int failure = request.failures;
+    Runnable retry =
+        () -> {
+          if (request.isBackingOffAfter(failure)) {
+            routing.route(request);
+          }
+        };
+    turns.afterwards(() -> request.caller.askAgain(() -> turns.takeTogether(0, retry)));
   }
 
   private static @Nullable Reason reasonToGiveUp(Request request, Refusal refusal) {

@@ -138,6 +138,10 @@ final class Request {
     return reads;
   }
 
+  boolean isBackingOffAfter(int failure) {
+    return !ended && attempt == null && failures == failure;
+  }
+
   boolean mayHaveApplied() {
     return kind == RequestKind.WRITE && inDoubt > 0;
   }

@@ -36,9 +36,8 @@ final class RetryQueue {
   void takeDue(long now, Consumer<Request> route) {
     while (!retries.isEmpty() && retries.element().dueNanos() - now <= 0) {
       Retry retry = retries.remove();
-      Request request = retry.request();
-      if (!request.ended && request.attempt == null && request.failures == retry.failures()) {
-        route.accept(request);
+      if (retry.request().isBackingOffAfter(retry.failures())) {
+        route.accept(retry.request());
       }
     }
   }

@@ -5,6 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.CallerPings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Whether a caller has lately shown that it still waits, by answering a ping. It is a lease that
@@ -21,7 +22,7 @@ final class CallerPresence {
   private final CompletableFuture<?> end;
   private final Runnable onAnswer;
   private final Environment environment;
-  private volatile long askedNanos;
+  private final AtomicLong askedNanos;
   private volatile long untilNanos;
 
   private CallerPresence(
@@ -31,7 +32,7 @@ final class CallerPresence {
     this.onAnswer = onAnswer;
     this.environment = environment;
     untilNanos = environment.nanos();
-    askedNanos = untilNanos;
+    askedNanos = new AtomicLong(untilNanos);
   }
 
   /** Pings until the call's {@code end}. */
@@ -50,7 +51,19 @@ final class CallerPresence {
    * When the last question that has been answered was put, if it {@linkplain #isShown is shown}.
    */
   long askedNanos() {
-    return askedNanos;
+    return askedNanos.get();
+  }
+
+  /** Asks out of turn, which leaves the lease as it is. */
+  void askNow(Runnable then) {
+    var _ = ping(environment.nanos()).thenRun(then);
+  }
+
+  /** Those who share a ping hear of its answer in any order. */
+  private CompletableFuture<?> ping(long asked) {
+    return pings
+        .ping()
+        .thenRun(() -> askedNanos.updateAndGet(last -> asked - last > 0 ? asked : last));
   }
 
   /** A slow answer lengthens only the next lease, which a caller that has left never gets. */
@@ -61,11 +74,9 @@ final class CallerPresence {
     long asked = environment.nanos();
     Duration lease = RENEWAL.plus(lastRoundTrip).multipliedBy(ROUNDS_PER_LEASE);
     var _ =
-        pings
-            .ping()
+        ping(asked)
             .thenRun(
                 () -> {
-                  askedNanos = asked;
                   untilNanos = asked + lease.toNanos();
                   onAnswer.run();
                   Duration took = environment.since(asked);

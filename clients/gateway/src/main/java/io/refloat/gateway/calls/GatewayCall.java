@@ -166,6 +166,11 @@ public final class GatewayCall implements RemoteCaller {
   }
 
   @Override
+  public void askAgain(Runnable onAnswer) {
+    presence().askNow(onAnswer);
+  }
+
+  @Override
   public OptionalLong retriedAtNanos() {
     return isRetry ? OptionalLong.of(beganNanos) : OptionalLong.empty();
   }

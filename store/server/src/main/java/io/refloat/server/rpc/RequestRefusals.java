@@ -38,9 +38,10 @@ final class RequestRefusals {
   static final Refusal HELD_UP =
       of(Reason.OVERLOADED, "it may have been on its way until after its deadline", 0);
 
-  /** A gateway asks its caller every 100 ms. */
   static final Refusal OVERTAKEN =
-      of(Reason.OVERLOADED, "its caller may have given it up, and tried again", 50);
+      of(Reason.OVERLOADED, "its caller may have given it up, and tried again", 50).toBuilder()
+          .setAskCaller(true)
+          .build();
 
   static final Refusal FAMILY_DROPPED =
       of(Reason.FAMILY_DROPPED, "a family was dropped while it was being read", 0);

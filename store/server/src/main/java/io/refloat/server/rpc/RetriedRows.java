@@ -5,11 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.refloat.protocol.data.Change;
-import io.refloat.protocol.data.Mutation;
-import io.refloat.protocol.data.Put;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -17,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an attempt that a gateway's caller has given up from landing after its retry. Nothing says
- * which attempt a retry repeats, so each like change to that row must show that its caller was
- * still waiting when the retry was made. See journal/bugs/paused-gateway-sent-a-stale-write.md.
+ * which attempt a retry repeats, so each change to that row must show that its caller was still
+ * waiting when the retry was made. See journal/bugs/paused-gateway-sent-a-stale-write.md.
  */
 final class RetriedRows {
   /** Under 3 MB. */
@@ -27,7 +24,7 @@ final class RetriedRows {
   /** By which two machines' clocks may have run apart since a gateway last read this one's. */
   private static final long DRIFT_NANOS = MILLISECONDS.toNanos(10);
 
-  // Guarded by this. Changes go by their keys.
+  // Guarded by this. Rows go by their hashes.
   private final SequencedMap<Long, Long> retriedNanos = new LinkedHashMap<>();
   private final Multiset<Long> beginning = HashMultiset.create();
 
@@ -48,7 +45,9 @@ final class RetriedRows {
     if (!change.hasWaitedMicrosAgo()) {
       return begin.get();
     }
-    long row = keyOf(change);
+    long row =
+        Hashing.murmur3_128().hashBytes(change.getRow().asReadOnlyByteBuffer()).asLong()
+            + change.getShardId();
     if (!enter(row, change, times)) {
       return null;
     }
@@ -59,19 +58,6 @@ final class RetriedRows {
         beginning.remove(row);
       }
     }
-  }
-
-  /** What all attempts share: not their timestamps, nor what a gateway has derived from a read. */
-  private static long keyOf(Change change) {
-    Hasher key = Hashing.murmur3_128().newHasher().putBytes(change.getRow().asReadOnlyByteBuffer());
-    if (!change.hasCondition()) {
-      for (Mutation mutation : change.getMutationsList()) {
-        Put put = mutation.hasPutNewest() ? mutation.getPutNewest() : mutation.getPut();
-        key.putBytes(put.getQualifier().asReadOnlyByteBuffer());
-        key.putBytes(put.getValue().asReadOnlyByteBuffer());
-      }
-    }
-    return key.hash().asLong() + change.getShardId();
   }
 
   private synchronized boolean enter(long row, Change change, Times times) {

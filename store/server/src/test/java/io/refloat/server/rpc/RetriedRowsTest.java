@@ -17,12 +17,13 @@ class RetriedRowsTest {
 
   private final RetriedRows rows = new RetriedRows();
 
+  /** A gateway joins a batch's entries of one row, and a retry may bring only some of them. */
   @Test
-  void aRetriedPutKeepsOutNoPutOfAnotherValue() {
+  void aRetryKeepsOutAChangeOfWhichItRepeatsAPart() {
     assertThat(begins(retry("r").addMutations(put("a", 1)))).isTrue();
 
-    assertThat(begins(waited("r", 3).addMutations(put("a", 2)))).isFalse();
-    assertThat(begins(waited("r", 3).addMutations(put("b", 1)))).isTrue();
+    assertThat(begins(waited("r", 3).addMutations(put("b", 2)).addMutations(put("a", 1))))
+        .isFalse();
   }
 
   @Test

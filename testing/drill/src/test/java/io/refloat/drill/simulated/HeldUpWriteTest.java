@@ -9,7 +9,9 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.RemoteCaller;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -75,6 +77,76 @@ class HeldUpWriteTest {
         });
   }
 
+  @Test
+  void othersRetriesDoNotStarveAWriterOfTheirRow() {
+    writeAmidRetries(ofMillis(1));
+  }
+
+  @Test
+  @KnownBug(id = "BG1", failsWith = "writes amid retries")
+  void norOneThatIsFarAway() {
+    writeAmidRetries(ofMillis(60));
+  }
+
+  private static void writeAmidRetries(Duration roundTrip) {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Environment clock = cluster.simulation.driver();
+          cluster.sleep(ofSeconds(1));
+          CompletableFuture<?> writes = CompletableFuture.completedFuture(true);
+          for (int i = 0; i < 20; i++) {
+            writes = writes.thenCompose(_ -> deleteFor(new Pinged(clock, roundTrip), table));
+          }
+
+          for (int i = 0; i < 100; i++) {
+            var _ = new Asked(clock::nanos, OptionalLong.of(clock.nanos())).delete(table);
+            cluster.sleep(ofMillis(50));
+          }
+
+          assertThat(writes).as("writes amid retries").isCompleted();
+        });
+  }
+
+  /** Unless it has just been asked, its answer is as old as a gateway lets one get. */
+  private static final class Pinged implements RemoteCaller {
+    private final Environment clock;
+    private final Duration roundTrip;
+    private long asked = Long.MIN_VALUE;
+
+    Pinged(Environment clock, Duration roundTrip) {
+      this.clock = clock;
+      this.roundTrip = roundTrip;
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return true;
+    }
+
+    @Override
+    public OptionalLong waitedAtNanos() {
+      return OptionalLong.of(Math.max(asked, clock.nanos() - ofMillis(100).toNanos()));
+    }
+
+    @Override
+    public void askAgain(Runnable onAnswer) {
+      long now = clock.nanos();
+      clock.after(
+          roundTrip,
+          () -> {
+            asked = now;
+            onAnswer.run();
+          });
+    }
+  }
+
+  private static CompletableFuture<?> deleteFor(RemoteCaller caller, Table table) {
+    return table
+        .abandoningWritesWhen(new CompletableFuture<>(), () -> Optional.of(ofSeconds(20)), caller)
+        .writeAsync(RowChange.of("r").deleteRow());
+  }
+
   private record Asked(LongSupplier answered, OptionalLong retriedAtNanos) implements RemoteCaller {
     @Override
     public boolean isWaiting() {
@@ -87,9 +159,7 @@ class HeldUpWriteTest {
     }
 
     CompletableFuture<?> delete(Table table) {
-      return table
-          .abandoningWritesWhen(new CompletableFuture<>(), () -> Optional.of(ofSeconds(20)), this)
-          .writeAsync(RowChange.of("r").deleteRow());
+      return deleteFor(this, table);
     }
   }
 
