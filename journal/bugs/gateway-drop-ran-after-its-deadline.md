@@ -13,4 +13,7 @@ A submission carried no age, so time on its way to the coordinator was covered o
 
 **Tests.** `AbandonedAttemptTest.anOperationHasItsCallersDeadline` and `anOperationThatWaitsIsCancelledWhenItsCallerLeaves`. Both were seen to fail.
 
+A backup now frees its table once it has its snapshot, so the drops of the tester's program no longer wait. An independent checker's copy puts them behind `holdTable` with the same deadlines and the same check of rows, and demands that all three time out.
+It lost the new row of all three tables at `67bf8071`, and none at `31b2607a`, where the drops were rolled back.
+
 **Cost.** A backup or restore that takes longer than its call's deadline is rolled back.

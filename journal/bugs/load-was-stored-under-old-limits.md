@@ -18,4 +18,5 @@ A file is written by the load's schema, which the server fetches anyway. That al
 
 Test: `ChangedLimitsTest.aLoadGoesByARaiseOfWhichItsServerHasNotHeard`, seen to fail without the fix.
 
-PC8's program holds up the second round of a raise. There is now only one, so a copy of it holds up that one.
+PC8's program holds up the second round of a raise. There is now only one, so an independent checker's copy holds up that one until the load's files are written, and demands the same 100 rows.
+It found all 100 at `31b2607a`, and none in that build with this fix undone. It cannot show the bug at `67bf8071`, which refuses a load that begins in the first of its two rounds.

@@ -18,3 +18,6 @@ The node knows which files its streams have open, and extends any other in place
 To fall back to the two shorter copies was rejected. It would make a failed fetch a reason to drop entries, and with two old disks those are acknowledged ones.
 
 `HinderedFenceTest.copiesThatDifferByOneEntryAreFencedWithNoRoomForAWholeSegment` was seen to fail without the fix, which has no known cost.
+
+The tester's program allows 150 ms for one copy to get its extra entry, which was too short twice on a busy machine. An independent checker's copy waits until the entry is there, and is otherwise the same.
+At `67bf8071` no row was served for 80 s after the restart. At `31b2607a` the entry took 163 ms, and every row came back.

@@ -22,6 +22,9 @@ Storing the expected expiry in the deletion would have needed a new format, and 
 
 `LoadOutcomeTest.aLoadIsEitherCancelledOrAttached` moves the cancel through the steps. It and `BookkeepingTest.aSnapshotIsEitherKeptForLongerOrExpires` were seen to fail without the fix.
 
+On a busy machine at `99824313`, the programs of RC3 and SN5 met their races too seldom to count. Run again unchanged at `31b2607a`, both held.
+In RC3's, 267 cancels were accepted and left no cell, and 237 came too late. In SN5's, all 1,755 snapshots that were given another day were kept.
+
 ## Cost
 
 Not measured.

@@ -91,12 +91,20 @@ final class Ledger {
 
   /** What the failure of a valid request means. One that no fault can excuse is reported. */
   Call.Outcome outcomeOf(@Nullable Throwable failure) {
+    return outcomeOf(failure, false);
+  }
+
+  private Call.Outcome outcomeOf(@Nullable Throwable failure, boolean isRead) {
     if (failure == null) {
       return Call.Outcome.OK;
     }
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof RefloatException told) {
-        reportIfInexcusable(told);
+        if (isRead && told.code() == RefloatException.Code.STORAGE_FULL) {
+          report(told);
+        } else {
+          reportIfInexcusable(told);
+        }
         refusedWithHint.add(told.retryAfter().isPresent() ? 1 : 0);
         return told.effect() == RefloatException.Effect.NONE
             ? Call.Outcome.REFUSED
@@ -107,11 +115,20 @@ final class Ledger {
     return Call.Outcome.UNKNOWN;
   }
 
+  /** Reads go on when disks are full, so that excuses no refusal of one. */
+  Call.Outcome outcomeOfRead(@Nullable Throwable failure) {
+    return outcomeOf(failure, true);
+  }
+
   void reportIfInexcusable(RefloatException failure) {
     if (!setbacks.isPassing(failure)) {
-      String summary = "a valid request failed at " + now() / 1e9 + " s as " + failure.code();
-      violations.add(Violation.of(Promise.VALID_REQUEST, summary, List.of(failure)));
+      report(failure);
     }
+  }
+
+  private void report(RefloatException failure) {
+    String summary = "a valid request failed at " + now() / 1e9 + " s as " + failure.code();
+    violations.add(Violation.of(Promise.VALID_REQUEST, summary, List.of(failure)));
   }
 
   /** The record has a hole, so it must not pass. */

@@ -100,7 +100,7 @@ final class Requests {
           long returned = ledger.now();
           long value = cells == null ? Call.ABSENT : format.read(row, cells, ledger.violations);
           return new Call(
-              Kind.GET, row, value, 0, ledger.outcomeOf(failure), due, invoked, returned);
+              Kind.GET, row, value, 0, ledger.outcomeOfRead(failure), due, invoked, returned);
         });
   }
 

@@ -57,7 +57,7 @@ final class ScanAudit {
   /** Records the rows, and returns the scan's own call for the caller to record. */
   Call finish(@Nullable Throwable failure) {
     long covered = failure == null && count >= limit ? lastRow : range.last();
-    Call.Outcome outcome = ledger.outcomeOf(failure);
+    Call.Outcome outcome = ledger.outcomeOfRead(failure);
     long name = ledger.uniqueInTeam(invoked);
     var scan =
         new Call(Call.Kind.SCAN, range.first(), covered, name, outcome, due, invoked, ledger.now());

@@ -96,6 +96,7 @@ class LoadTest {
         flaw,
         ofSeconds(70),
         rig -> {
+          rig.load.setbacks().expectFullDisks(flaw == Flaw.REFUSES_A_GET_ON_FULL_DISKS);
           rig.startEverything();
           rig.sleep(ofSeconds(10));
           assertThat(rig.load.verify().violations())

@@ -139,6 +139,10 @@ final class ToyStore {
   private ReadReply read(String server, ReadRequest request) {
     var reply = ReadReply.newBuilder();
     for (Get get : request.getGetsList()) {
+      if (strikes(Flaw.REFUSES_A_GET_ON_FULL_DISKS)) {
+        reply.addResults(Got.newBuilder().setRefusal(refusal(Refusal.Reason.STORAGE_FULL)));
+        continue;
+      }
       reply.addResults(
           serving(server, get.getShardId(), get.getRow())
               .map(table -> Got.newBuilder().setRow(table.read(get.getRow())))
