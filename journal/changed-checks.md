@@ -419,11 +419,9 @@ Somebody who wrote none of them read the changes to existing tests, drills, mode
 | `StoredFormatsTest` | As strict. One checksum changed, with the version |
 | The planted `confirm-by-a-round-under-way` | The same bug. Only its context changed |
 | All others | New arguments and moved helpers, with the same assertions |
-`ForeignClientsTest.oneFamilysRangeOfTimeLeavesTheOthersIn` was an expected failure for a get that names no families. It now demands HBase's answer where they are named, and [a refusal](bugs/hbase-client-reorders-filters.md) for that get. Nobody else has checked that.
-Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [one that tells none is refused](bugs/catalog-that-told-no-format-was-used.md).
 
 `LostLogTest` demanded that a plain drop commit though its log is missing. It now demands [a rollback, and completion after `lost abandon`](bugs/drop-waits-a-day-for-a-lost-log.md), and waits the day for a log that is lost after the commit.
-`ChangedLimitsTest` fills the room for returned ranges with a snapshot of the whole table, since [those of undos no longer take it](bugs/undos-swelled-the-schema.md). Nobody else has checked either.
+`ChangedLimitsTest` fills the room for returned ranges with a snapshot of the whole table, since [those of undos no longer take it](bugs/undos-swelled-the-schema.md).
 
 ## The count of a starved cluster's calls
 
@@ -431,11 +429,11 @@ Nor that the scripted leader of `CatalogGroupTest` now tells a format, since [on
 
 ## Handed-over edits in `SnapshotCrashTest`
 
-Four cases failed in CI at `63da2a97`. The test's model looked for a snapshot's unflushed edits only in logs, and from version 10 they may lie in the coordinator's state. It now finds them there too, as its stand-in servers always did, and leaves out cleared ones. The assertions are the same. Nobody else has checked this change.
+Four cases failed in CI at `63da2a97`. The test's model looked for a snapshot's unflushed edits only in logs, and from version 10 they may lie in the coordinator's state. It now finds them there too, as its stand-in servers always did, and leaves out cleared ones. The assertions are the same.
 
 ## Drops below version 6 (N12)
 
-The client now refuses a drop, or an alteration that deletes cells, at version 5 unless it purges. The drills' `OperationStream` gives such a request again with a purge, which does there what the first did before. `UpgradeTest.nothingOfSnapshotsIsRecordedBeforeVersionSix` sends the same plain drop as before, but past the client. Two scripted coordinators now answer `GetStatus`. No assertion was eased. Nobody else has checked this change.
+The client now refuses a drop, or an alteration that deletes cells, at version 5 unless it purges. The drills' `OperationStream` gives such a request again with a purge, which does there what the first did before. `UpgradeTest.nothingOfSnapshotsIsRecordedBeforeVersionSix` sends the same plain drop as before, but past the client. Two scripted coordinators now answer `GetStatus`. No assertion was eased.
 
 ## Refusals on full disks in a storm
 
@@ -446,27 +444,48 @@ Since `458b18c3` they take it for a full one, as under a quota. So the judge was
 The seed does not repeat the faults, which also depend on timing. With a scratch copy of the dice that fills every disk, the old judge failed in the same words (seed 202504513), and the new one passed.
 
 The refusal is now allowed from the moment when a storm has filled a file node's disk and left under three racks untouched, until the cluster is whole again. It counts as no answer, as the wait did, so the 60 s still bound it. After such a storm every shard must take a write once more.
+
 ## A successor's guess at an absence (CO16)
 
 Two cases of `UndoAndRoomTest` demanded that a new coordinator spare undo though no node was ever away, which [is the bug](bugs/takeover-kept-disks-full.md). Both now stage the absence that they stood for.
 `soDoesOneThatStartsAmidAShortageJustAfterTheDrop` became `soDoesOneThatFindsAShortageWhereItsPredecessorSawOnlyTheAbsence`, and `HdfsRacksTest` checks the late DataNode that its comment meant.
-`andJustBeforeItWhileDisksStillTakeWrites` became `andItSparesLaterUndoUntilTheSameHalfHourEnds`. Its last demand, that a takeover alone keeps no disks full, is now `aTakeoverWithNoAbsenceLetsADropMakeRoom`. Nobody else has checked this change.
+`andJustBeforeItWhileDisksStillTakeWrites` became `andItSparesLaterUndoUntilTheSameHalfHourEnds`. Its last demand, that a takeover alone keeps no disks full, is now `aTakeoverWithNoAbsenceLetsADropMakeRoom`.
 
 ## The time of an upload (CN8)
 
-The link in `SlowStampedPutTest` now tells the server how long the upload took, as the real transport does. The route in `SlowTransferTest` has a limit on arriving bytes, as a server's has, since only such routes are timed. No assertion was eased. Nobody else has checked this change.
+The link in `SlowStampedPutTest` now tells the server how long the upload took, as the real transport does. The route in `SlowTransferTest` has a limit on arriving bytes, as a server's has, since only such routes are timed. No assertion was eased.
 
 ## No read is answered on a lease (N21)
 
 `ReadLeaseTest.steadyReadsRenewTheLeaseAheadAndNeverWaitForTheLog` demanded the very answers that were the bug, and is deleted. So are the planted bugs `lease-from-the-answer`, `heir-does-not-wait` and `split-does-not-wait`, which can no longer make a simulated read stale.
 The waits matter beside older servers, and `ReadLeaseTest` and the coordinator's stand-in servers still check them.
 Three more tests ran with a lease and assumed it. `aReadThatOutlastsTheLeaseIsNotAnswered` is deleted, since such a read is confirmed as it arrives, which `aColdReadIsConfirmedWhileItWaitsForItsBlockButNotAfterAFence` checks on both sides of the fence.
-`repliesAreBounded` demands exactly three rows of ten, and no longer the first three, since those that are confirmed together finish in any order. `WriteTest.aWriteIsNeitherAcknowledgedNorSeenBeforeItIsDurable` holds the append back, but lets the read's confirmation pass. Nobody else has checked this change.
+`repliesAreBounded` demands exactly three rows of ten, and no longer the first three, since those that are confirmed together finish in any order. `WriteTest.aWriteIsNeitherAcknowledgedNorSeenBeforeItIsDurable` holds the append back, but lets the read's confirmation pass.
 ## A change that reads twice (RD17)
 
-`CostlyReadTest.aChangeThatReadsTwiceWaitsForTheMemoryOfBoth` made its second read of a megabyte by `ReadTimestamp`, which now copies no value. It uses an increment, and so expects `NotACounter`. Its budget and its wait are the same. Nobody else has checked this change.
+`CostlyReadTest.aChangeThatReadsTwiceWaitsForTheMemoryOfBoth` made its second read of a megabyte by `ReadTimestamp`, which now copies no value. It uses an increment, and so expects `NotACounter`. Its budget and its wait are the same.
 
 ## Eight simulations under one timeout
 
 `SimulatedRunTest.oneSeedRepeatsARunExactly` passed the five minutes that every test has, at `66d06c97` on a machine with a load of 130. It ran eight whole simulations, which cost about as much processor time as at `99824313`. Each of its four seeds is now a case, with the same demand.
 `LoadTest`'s toy coordinator now tells its version, for which a client asks before a drop.
+
+## An independent reading of the changes since 81951bff
+
+Somebody who wrote none of them read the changes up to `3c768446`, and the last three below, which are older. A verdict is by reading unless it names a run.
+
+| change | was the old one wrong? | verdict |
+|---|---|---|
+| Chaos allows `STORAGE_FULL` | Yes, for writes | **Weaker** in two ways. It excused refused reads. The main load's gets and scans are strict again, and a new flaw in `LoadTest` went uncaught without that. It also lasts from one full disk to the storm's end, and counts every node that was ever out, so a false refusal then passes. That stays, as does the excuse for the side loads' reads |
+| `UndoAndRoomTest` | Yes, they demanded a guess | As strict for an absence that a coordinator saw. The first case also stood for one that none saw, which is now the expected failure of CO18 |
+| The lease tests and three planted bugs | Yes, they assumed a lease | As strict. Planted again, `heir-does-not-wait` failed `ReadLeaseTest`, and `split-does-not-wait` 19 of the 20 cases of the coordinator's `RandomFaultsTest`. No read goes by the time that the third changed. `repliesAreBounded` has lost only the order |
+| `SnapshotCrashTest`'s model | Yes, it missed handed-over edits | As strict. It finds them only through the coordinator's state, so losing them there still fails |
+| Drops below version 6, and the time of an upload | Outdated | As strict, and stricter about uploads. The first broke `LoadTest` until its toy told a version |
+| Eight simulations under one timeout | Yes, it timed the machine | As strict, with the same seeds and demand. Each has four times as long, and no promise rests on that |
+| `CostlyReadTest` | Outdated | As strict about the wait. Its change is no longer one that applies |
+| `MarkedPutsTest` is deleted | No | It went with its mechanism, and PC11 is an expected failure again |
+| `StarvedStoreTest` | Its limit lay within the spread | As strict on average only, as said above |
+| Other tests and planted bugs | No | The same assertions and mistakes, or more |
+| `spare.pml` | Too narrow | Stricter. Spin finds no error in it, and one for each of its six mistakes |
+| `LostLogTest`'s plain drop | Yes, it demanded a day's wait | As strict. The wait keeps a case, for a log that is lost later |
+| `ChangedLimitsTest` | Outdated | As strict. The same refusal is demanded, and must end when room is made |
