@@ -436,7 +436,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12, BS2 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
-| CO16 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
+| BP1, CO16 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
 | RD40 | [Two builds made different schemas of one log](builds-replayed-an-undo-differently.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | PC22 | [A successor forgot the room of a running restore](successor-forgot-a-restores-room.md) | fixed |
@@ -455,7 +455,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD8, RD9 | [Batches mishandled the client's own limit on memory](batches-met-the-clients-own-limit.md) | fixed |
 | RD10, RD11 | [Two kinds of input were altered in silence](input-was-rounded-in-silence.md) | fixed |
 | RD12, RD13, RD14 | [Three failures were told wrongly](three-failures-were-told-wrongly.md) | fixed |
-| CO15 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed |
+| CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD15, RD16 | [Flush notes piled up, and one that did not fit stopped a recovery in silence](flush-notes-piled-up.md) | fixed |
 | RD17 | [A change read whole values for their timestamps](timestamps-were-read-with-their-values.md) | fixed |
 | RD18 | [Decoded columns were in no budget](decoded-columns-had-no-budget.md) | fixed |
@@ -465,7 +465,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
 | RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |
-| RD25 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | fixed |
+| RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |

@@ -1,6 +1,6 @@
 # A copy with a bad sector gave a sealer no answer
 
-Id: RD25. Status: fixed.
+Ids: RD25, BD1, BD2, BD3. Status: open.
 
 Found by: an independent test of storage at `67bf8071`, as a lead. A test then showed it.
 
@@ -8,9 +8,14 @@ Found by: an independent test of storage at `67bf8071`, as a lead. A test then s
 
 **Cause.** A survey knew damage only as a wrong checksum, and let an error of the disk fail the call.
 
-**Fix.** A copy whose read the disk refuses is reported as damaged and empty, as the scrubber already judged it. A failure to open or sync it still gives no answer, since that may say nothing about the copy. Nothing is remembered, so a copy that can be read again counts again.
-To read bad sectors as zeros was rejected: a passing error on two nodes would look like a shorter log.
+**A fix that was undone.** `ae4bc077` reported such a copy as damaged and empty, as the scrubber judges it. An independent test on real processes then showed three things, each in two runs of two.
 
-**Tests.** `FenceFaultsTest.copiesThatCannotBeReadCountAsDamaged` failed without the fix.
+- With one copy old and a passing error on the other two, the log was sealed three rows short, and the whole copies were deleted with no report (BD1). `67bf8071` waits, and keeps all.
+- A passing error on every copy of the coordinators' log halted the coordinator (BD2).
+- A log with a bad sector in each copy was listed, but `lost abandon` did not end, since a salvage fails on the same error (BD3).
 
-**Cost.** Such a copy counts as the one bad disk that a seal allows for, even if its error would have passed.
+We undid it, which cures the first two. No release had it. An error that may pass is no evidence about a copy, so it needs a standing of its own, which counts for the list of losses but never for a seal. To read bad sectors as zeros has BD1's flaw too.
+
+**Tests.** `FenceFaultsTest.aLoneCopyIsNotBelievedWhile…` failed with that change. `aLogThatNoDiskCanReadIsListedAsLost` is the expected failure.
+
+**Cost.** Such a log waits, as it always did. It takes two bad disks.

@@ -31,13 +31,6 @@ final class CopyFile implements Closeable {
     long find(long offset, long end, DiskThreads.Work<Long> search) throws IOException;
   }
 
-  /** The disk has refused to read some of an open file, as it does at a bad sector. */
-  static final class UnreadableException extends IOException {
-    private UnreadableException(IOException cause) {
-      super(cause.getMessage(), cause);
-    }
-  }
-
   CopyFile(Disk disk, SegmentId segment, FileChannel channel) {
     this(disk, segment, channel, (_, _, search) -> search.run());
   }
@@ -272,22 +265,13 @@ final class CopyFile implements Closeable {
   private ByteBuffer fill(ByteBuffer bytes, long offset) throws IOException {
     int at = 0;
     while (at < bytes.limit()) {
-      int read = readInto(transferAt(bytes, at), offset + at);
+      int read = disk.read(channel, transferAt(bytes, at), offset + at);
       if (read < 0) {
         break;
       }
       at += read;
     }
     return bytes.limit(at);
-  }
-
-  private int readInto(ByteBuffer bytes, long offset) throws IOException {
-    try {
-      return disk.read(channel, bytes, offset);
-    } catch (IOException e) {
-      // The JDK has a class for a close and for an interrupt, and none for EIO.
-      throw e.getClass() == IOException.class ? new UnreadableException(e) : e;
-    }
   }
 
   /** Whether {@code bytes}, which lie at {@code offset}, have only zeros in any one sector. */

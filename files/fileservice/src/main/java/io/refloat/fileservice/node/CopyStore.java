@@ -117,15 +117,12 @@ final class CopyStore {
    * Reads a whole copy, and makes what it finds durable: a killed process leaves unsynced bytes.
    */
   Survey survey(SegmentId segment) throws IOException {
-    var said = new LongAccumulator(Math::max, 0);
     try (CopyFile file = folder.open(segment)) {
+      var said = new LongAccumulator(Math::max, 0);
       FrameRange valid = file.scan(0, Long.MAX_VALUE, it -> said.accumulate(it.acknowledgedEnd()));
       makeDurable(segment, file, URGENT_SYNC_EVERY_BYTES, bytes -> {});
       long acknowledged = unrecorded.lengthOf(segment) >= valid.length() ? valid.end() : said.get();
       return new Survey(valid, file.isDamagedAt(valid.length()), acknowledged);
-    } catch (CopyFile.UnreadableException _) {
-      // What came before the error has not been made durable, so it must not count as a copy.
-      return new Survey(FrameRange.EMPTY, true, said.get());
     }
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.segment.Frames;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
@@ -29,23 +30,38 @@ class FenceFaultsTest extends FaultScenario {
     CORRUPT
   }
 
-  /**
-   * Hazards 15 and 33: a hung node blocks no fence, and the writer is not acknowledged after it.
-   */
   @Test
-  void copiesThatCannotBeReadCountAsDamaged() throws Exception {
+  void aLoneCopyIsNotBelievedWhileTheOthersCannotBeRead() throws Exception {
     LocalFileService service = start(4, 1);
     List<LocalNode> holders = service.holders(abandonLog(service, 10));
-    holders.forEach(LocalNode::close);
-    holders.forEach(node -> node.disk().failReads(true));
-    holders.forEach(LocalNode::start);
-    assertFails(CORRUPT, () -> service.connect().fenceLog(PATH));
-
+    restartWithFailingReads(holders);
     holders.getFirst().disk().failReads(false);
+    assertFails(UNAVAILABLE, () -> service.connect().fenceLog(PATH));
+
+    holders.getLast().disk().failReads(false);
 
     assertFencesAt(service.connect(), 10);
   }
 
+  @Test
+  @KnownBug(id = "RD25", failsWith = "what is listed as lost")
+  void aLogThatNoDiskCanReadIsListedAsLost() throws Exception {
+    LocalFileService service = start(4, 1);
+    var open = abandonLog(service, 10);
+    restartWithFailingReads(service.holders(open));
+
+    assertThat(service.connect().isBeyondSealing(open)).as("what is listed as lost").isTrue();
+  }
+
+  private static void restartWithFailingReads(List<LocalNode> holders) {
+    holders.forEach(LocalNode::close);
+    holders.forEach(node -> node.disk().failReads(true));
+    holders.forEach(LocalNode::start);
+  }
+
+  /**
+   * Hazards 15 and 33: a hung node blocks no fence, and the writer is not acknowledged after it.
+   */
   @Test
   void aFenceGoesAheadWithoutAHungNode() throws Exception {
     LocalFileService service = start(4, 1);

@@ -43,8 +43,14 @@ final class AbsenceGrace {
                     lacksNodes ? Optional.of(Duration.ofMillis(now.toMillis())) : Optional.empty())
             .filter(_ -> shortage.compareTo(room.accepted()) > 0)
             .filter(it -> now.minus(it).compareTo(GRACE) < 0);
+    // Storage can look better for the absence of a node that is full.
+    boolean isHidden = lacksNodes && shortage.compareTo(room.accepted()) < 0;
     room =
-        new RoomRecord(shortage, since.isPresent() ? room.accepted() : shortage, lacksNodes, since);
+        new RoomRecord(
+            shortage,
+            since.isPresent() || isHidden ? room.accepted() : shortage,
+            lacksNodes,
+            since);
     return room;
   }
 

@@ -73,8 +73,15 @@ class BusyShardsTest extends SnapshotTestCase {
           }
           ended.join();
           assertThat(it.admin().shardSizes("t").getFirst().getStoredBytes())
+              .as("the stored bytes")
               .isLessThan(2L * value.length);
         });
+  }
+
+  @Test
+  @KnownBug(id = "BP2", failsWith = "the stored bytes")
+  void alsoBetweenLoadsWithNoPause() {
+    aBusyShardIsCompactedBetweenLoadsThatComeOften(0);
   }
 
   @Test

@@ -152,6 +152,23 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
+  void aShortageThatAnAbsenceOnlyHidIsNotTakenForANewOne() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          fillDisksFor(it, Duration.ofSeconds(30));
+          it.cluster().storage.setLacksNodes(true);
+          it.cluster().sleep(Duration.ofSeconds(30));
+          it.cluster().storage.setLacksNodes(false);
+          fillDisksFor(it, Duration.ofSeconds(20));
+          String kept = it.runUndoably(dropTable("large"));
+          fillDisksFor(it, Duration.ofSeconds(30));
+
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
   @KnownBug(id = "CO17", failsWith = "what the drop keeps")
   void aDropMakesRoomThoughANodeWasAwayForAMomentAsTheDisksFilled() {
     run(
