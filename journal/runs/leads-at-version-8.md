@@ -138,7 +138,7 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | lead | outcome |
 |---|---|
 | A far sealer's ping always times out | [Fixed](../bugs/slow-storage-was-taken-for-dead.md) |
-| A copy with a read error gives no answer | [Fixed](../bugs/unreadable-copy-gave-no-answer.md) |
+| A copy with a read error gives no answer | [Open](../bugs/unreadable-copy-gave-no-answer.md) |
 | A slow catalog hides a hung disk | [Fixed](../bugs/slow-heartbeats-hid-a-hung-disk.md) |
 | Frequent elections keep unfinished files' copies for ever | Untried |
 | A disk that is emptied under a node passes its probe | Untried |

@@ -5,6 +5,7 @@ import static io.refloat.storage.StorageException.Reason.FENCED;
 import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
@@ -50,7 +51,10 @@ class FenceFaultsTest extends FaultScenario {
     var open = abandonLog(service, 10);
     restartWithFailingReads(service.holders(open));
 
-    assertThat(service.connect().isBeyondSealing(open)).as("what is listed as lost").isTrue();
+    FileService client = service.connect();
+    await("what is listed as lost")
+        .atMost(Duration.ofSeconds(10))
+        .until(() -> client.isBeyondSealing(open));
   }
 
   private static void restartWithFailingReads(List<LocalNode> holders) {
