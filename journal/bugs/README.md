@@ -70,6 +70,12 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | CO17, CO18 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left). [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
 | N44 | [A revoked name still gets in at a node that lacks the list](one-certificate-cannot-be-revoked.md) | open |
+| CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed in part |
+| PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part |
+| CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part |
+| BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed in part |
+| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part |
+| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
 
 ## Fixed
 
@@ -325,14 +331,12 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | OP3 | [In some locales the catalog could not find its snapshots](snapshots-named-in-other-digits.md) | fixed |
 | ST1, ST2, N10 | [Copies that the catalog did not list were given up while they were needed](unlisted-copies-were-given-up.md) | fixed |
 | PC4 | [A deadline stood still while no coordinator was active](deadline-stood-still-in-an-outage.md) | fixed |
-| PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed |
 | SN4, SN5, RC3 | [A cancelled load was attached, and a snapshot that was kept expired](two-procedures-decided-one-thing.md) | fixed |
 | SN16, N12 | [Every undo was given up for a shortage that passed by itself](undo-gave-way-for-nothing.md) | fixed |
 | SN3, RC1, UP3 | [A second try denied what the first had done](retry-denied-what-had-happened.md) | fixed |
 | SN7, SN8 (DR1) | [A restore or a load gave a healthy table files that were lost](lost-files-were-given-to-a-table.md) | fixed |
 | PC1, PC12 | [Snapshots and loads with long keys filled every coordinator's heap](long-keys-filled-the-coordinators-heap.md) | fixed |
 | PC16 | [Refused requests used up the room for tokens](refusals-used-up-the-tokens.md) | fixed |
-| CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed |
 | OT1 | [The printed undo of a drop returned a later table of that name](printed-undo-returned-a-namesake.md) | fixed |
 | OT2 | [A machine whose disks were not mounted took another host name](unmounted-disk-passed-for-empty.md) | fixed |
 | RV1 | [One long segment of log killed every server that read it](long-segment-killed-its-readers.md) | fixed |
@@ -376,10 +380,8 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | SN11, DA5, SN12, DA10, UP8 | [Deleted rows kept their space](summaries-missed-garbage.md) | fixed |
 | CN3 | [A task of a load timed out while it waited for its turn](busy-server-timed-a-load-out.md) | fixed |
 | CO3 | [A restore missed a lost file, and called a sound one lost](restore-asked-too-early-and-too-little.md) | fixed |
-| CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed |
 | PC9 | [One row that was stamped ahead put a whole load ahead](load-took-the-floor-of-its-shard.md) | fixed |
 | RC5 | [Expiry was late though the whole cluster had never been off](surviving-clocks-could-not-vouch.md) | fixed |
-| BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed |
 | CL6, CL17 | [A client did not report an operation that was lost](client-missed-a-lost-operation.md) | fixed |
 | N6 | [The loss of the coordinators' log went unnoticed until none could start](lost-procedure-log-went-unnoticed.md) | fixed |
 | CL7, CL8 | [The client's `close` waited for a callback, and pinned callbacks stopped every client](close-waited-for-a-callback.md) | fixed |
@@ -413,7 +415,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
 | none | [One of several calls to close returned while requests were open](second-close-returned-early.md) | fixed |
 | SN13 | [`truncate --purge` could not make room on exhausted disks](truncation-could-not-make-room.md) | fixed |
-| PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed |
 | PC21 | [A shard stayed offline after its damaged file had been mended](damaged-end-stayed-cached.md) | fixed |
 | ST6 | [A quota was never seen as a full disk](quota-was-not-seen-as-full.md) | fixed |
 | ST8 | [A catalog member that missed `catalog add` did not vote for the new members](member-missed-the-growth.md) | fixed |
@@ -432,7 +433,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
-| CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12, BS2 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |

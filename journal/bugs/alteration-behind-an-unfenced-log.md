@@ -1,6 +1,6 @@
 # An alteration committed though it could never end
 
-Id: PC20. Status: fixed.
+Id: PC20. Status: fixed in part.
 
 Found by: `OperationsInTroubleTest`, which runs every kind of operation on full disks, with a lost file, with a log that cannot be fenced, behind a late schema and beside a backup.
 
@@ -14,5 +14,6 @@ Found by: `OperationsInTroubleTest`, which runs every kind of operation on full 
 
 **Still so.** A drop, and an alteration whose server dies just as it commits, end only when the log is fenced or given up. Ending sooner would be a wrong answer, since a server that is not fenced may still confirm writes.
 A drop does not wait before its commit, because a final one is the cure for a log that is missing. The table demands that it ends after the cure.
+`LostLogTest.aDropEndsThoughALogCannotBeFenced` demands that it ends without one, and is expected to fail.
 
 **Cost.** During a recovery a new family appears only after the fence, which the alteration's end had always waited for.

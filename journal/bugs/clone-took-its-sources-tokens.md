@@ -1,6 +1,6 @@
 # A clone dropped writes whose tokens only its source had seen
 
-Id: CN14, BC1, CN21. Status: fixed from cluster version 10.
+Id: CN14, BC1, CN21. Status: fixed in part: only from cluster version 10.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 
@@ -24,6 +24,7 @@ To look up both ids would have needed nothing stored, but a clone of a backup fr
 
 `RetriedWriteTest.aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen` and `aTokenOutlastsTheUpgradeOfItsGateway`, both seen to fail.
 
-## Cost
+## What is left
 
 A clone that is made at version 9 still shares its source's tokens, since older servers and gateways cannot tell them apart. `67bf8071` took no tokens.
+`ClonedTokensTest.soDoesOneThatIsMadeAtVersion9` shows the dropped write, and is expected to fail.

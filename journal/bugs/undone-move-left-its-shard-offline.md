@@ -1,6 +1,6 @@
 # A shard whose move was undone stayed offline
 
-Id: K34, in the coordinators' log. Status: fixed for moves, splits, merges and purges.
+Id: K34, in the coordinators' log. Status: fixed in part, for most moves, splits, merges and purges.
 
 Found by: a reader of [the page on old disks](two-old-disks-look-like-a-shorter-log.md#a-client-that-survives). The last two cases below were leads from reading the code.
 
@@ -42,3 +42,4 @@ Heartbeats and reports now name the generation that they are meant for, and a la
 **Purges.** A discard now says whether its table is being dropped. The server repeats that, and the coordinator drops the table again (`aTableWhosePurgeWasUndoneIsGoneOrServes`). All four tests were seen to fail.
 
 **What is left.** These are not mended: a lost open whose new owner has died too, or has too many files for one message, and a table whose creation is lost. A shard stays offline until its server restarts if a truncation on full disks had discarded it, or if its purge was lost while another operation holds the table.
+`aTableWhoseTruncationOnFullDisksWasUndoneServes` and `alsoIfAnotherOperationThenHoldsIt` show those two, and are expected to fail. The first cures itself if the empty table has opened on the same server, which is then evicted for its lost open.

@@ -2,6 +2,7 @@ package io.refloat.environment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class InheritedStepsTest {
@@ -30,5 +31,18 @@ class InheritedStepsTest {
 
     assertThat(BACK.oldestKept(AGE) - inherited.oldestKept(BACK.oldestKept(AGE)))
         .isBetween(0L, SECOND);
+  }
+
+  /** The restoring one was off for the first 80 s of 100, and the other for the last 99. */
+  @Test
+  @KnownBug(id = "BK11", failsWith = "[seconds late] Expecting actual: 179L")
+  void anOutageThatTwoClustersSharedCountsOnce() {
+    TimeSteps abroad = TimeSteps.NONE.after(99 * SECOND).completedAt(1_001 * SECOND);
+
+    InheritedSteps inherited =
+        InheritedSteps.NONE.carried(new ClusterInstant(1_200 * SECOND, abroad), BACK);
+
+    long late = BACK.micros() - AGE - inherited.oldestKept(BACK.oldestKept(AGE));
+    assertThat(late / SECOND).as("seconds late").isBetween(0L, 100L);
   }
 }

@@ -8,11 +8,13 @@ import static io.refloat.client.OperationRequest.undropTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.client.OperationRequest;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.Operation.State;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +133,58 @@ class DeletionByTimeTest extends SnapshotTestCase {
           it.cluster().sleep(Duration.ofSeconds(10));
           assertThat(it.admin().operation(id).getState()).isEqualTo(State.ROLLED_BACK);
         });
+  }
+
+  @Test
+  @KnownBug(id = "PC5", failsWith = "expected: RUNNING but was: ROLLED_BACK")
+  void norWhileEveryServerIsAway() {
+    run(
+        it -> {
+          long id = it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(60)));
+          it.cluster().liveServers().forEach(it.cluster()::kill);
+          coordinator(it).runAt(3);
+          it.cluster().sleep(Duration.ofSeconds(40));
+
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.RUNNING);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "PC5", failsWith = "[the undo]")
+  void norDoesItThenDeleteAnUndo() {
+    run(
+        it -> {
+          it.run(dropTable("t"));
+          gainADayWithNoServer(it);
+
+          assertThat(it.admin().snapshots()).as("the undo").hasSize(1);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "PC6", failsWith = "[the operation]")
+  void orForgetAToken() {
+    run(
+        it -> {
+          OperationRequest truncation = truncateTable("t").purging().withToken("once");
+          long id = it.run(truncation);
+          gainADayWithNoServer(it);
+
+          assertThat(it.run(truncation)).as("the operation").isEqualTo(id);
+        });
+  }
+
+  /** The clock gains a day in steps that are each too short to be taken for a leap. */
+  private static void gainADayWithNoServer(Session it) throws InterruptedException {
+    List<String> servers = it.cluster().liveServers();
+    servers.forEach(it.cluster()::kill);
+    Duration step = Duration.ofSeconds(4);
+    for (long i = Duration.ofHours(25).dividedBy(step); i > 0; i--) {
+      coordinator(it).leap(step);
+      it.admin().tables();
+    }
+    servers.forEach(name -> it.cluster().startServer(name, it.cluster().storage));
+    it.cluster().sleep(Duration.ofSeconds(30));
   }
 
   private static void leapADay(Session it) throws InterruptedException {

@@ -4,11 +4,14 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.Admin;
 import io.refloat.client.BulkLoad;
+import io.refloat.client.Cell;
+import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
@@ -204,6 +207,71 @@ class LaggingWritersTest {
           assertThat(table.get("other").orElseThrow().cells().getFirst().timestampMicros())
               .isBetween(now - 5_000_000, now + 5_000_000);
         });
+  }
+
+  @Test
+  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
+  void aLoadAndAPutInARowThatWasStampedAheadAreBothKept() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          stampARowAhead(cluster);
+
+          assertBothAreKeptOfALoadAndAPut(cluster, () -> {});
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
+  void soTheyAreIfItIsOnlySecondsAheadAndItsShardMoves() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
+          stampARowAhead(cluster);
+          long lead =
+              versions(cluster).getFirst().timestampMicros()
+                  - cluster.simulation.driver().wallMicros();
+          cluster.simulation.skip(Duration.ofMillis(lead / 1_000).minusMinutes(1));
+          cluster.sleep(ofSeconds(54));
+          String owner =
+              requireNonNull(cluster.machines.client.admin().shards("t").getFirst().server())
+                  .getName();
+          var next =
+              cluster.machines.all.stream()
+                  .filter(it -> !it.toString().equals(owner))
+                  .findFirst()
+                  .orElseThrow();
+
+          assertBothAreKeptOfALoadAndAPut(cluster, () -> cluster.moveTo(next));
+        });
+  }
+
+  private static void stampARowAhead(Cluster cluster) throws InterruptedException {
+    var families = List.of(Family.named("f").withMaxVersions(10));
+    cluster.machines.client.admin().run(OperationRequest.alterTable("t", families, List.of()));
+    runAhead(cluster);
+    cluster.table.write(RowChange.of("r").put("f", "q", "ahead"));
+    cluster.setClocks(Duration.ZERO);
+    cluster.sleep(ofMinutes(5));
+  }
+
+  private static void assertBothAreKeptOfALoadAndAPut(Cluster cluster, Runnable between) {
+    try (BulkLoad load = cluster.machines.client.beginBulkLoad("t")) {
+      load.put("r", "f", "q", "loaded").writeFiles();
+      between.run();
+      cluster.table.write(RowChange.of("r").put("f", "q", "put"));
+      load.commit();
+    }
+
+    assertThat(versions(cluster))
+        .map(it -> it.value().toStringUtf8())
+        .as("the versions of the cell")
+        .containsExactlyInAnyOrder("ahead", "loaded", "put");
+  }
+
+  private static List<Cell> versions(Cluster cluster) {
+    return cluster.table.get(copyFromUtf8("r"), Cells.NEWEST.versions(10)).orElseThrow().cells();
   }
 
   private static void run(Duration maxAge, RunningTimeTest.Script script) {

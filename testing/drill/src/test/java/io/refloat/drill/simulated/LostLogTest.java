@@ -10,6 +10,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
@@ -55,14 +56,8 @@ class LostLogTest {
   void aDropWhoseLogIsLostAfterItsCommitEndsWithItsUndo() {
     PlainCluster.run(
         cluster -> {
-          cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
-          ServerLocation owner = cluster.ownerOf("t");
-          cluster.serverFaults = Faults.on(Faults.Call.COMMIT_FILE, "", new Faults.Fate.Refuse());
           Admin admin = cluster.client.admin();
-          long id = admin.submit(OperationRequest.dropTable("t"));
-          cluster.await("it commits", () -> admin.operation(id).getCommitted());
-          cluster.kill(owner.getName());
-          cluster.storage.delete(new StoragePath(StorageLayout.serverLog(owner.getIncarnation())));
+          long id = dropAndThenLoseTheLog(cluster);
           cluster.sleep(Duration.ofSeconds(30));
           assertThat(Admin.hasEnded(admin.operation(id))).isFalse();
 
@@ -70,6 +65,26 @@ class LostLogTest {
           cluster.await(
               "the drop ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
           cluster.await("the recovery ends", () -> cluster.status().getRunningOperations() == 0);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CH1", failsWith = "[the drop has ended]")
+  void suchADropDoesNotWaitADay() {
+    PlainCluster.run(cluster -> assertEndsByItself(cluster, dropAndThenLoseTheLog(cluster)));
+  }
+
+  @Test
+  @KnownBug(id = "PC20", failsWith = "[the drop has ended]")
+  void aDropEndsThoughALogCannotBeFenced() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
+          cluster.coordinatorFaults = Faults.on(Faults.Call.FENCE, "", new Faults.Fate.Refuse());
+          cluster.kill(cluster.ownerOf("t").getName());
+
+          assertEndsByItself(
+              cluster, cluster.client.admin().submit(OperationRequest.dropTable("t")));
         });
   }
 
@@ -100,6 +115,27 @@ class LostLogTest {
             simulation.driver().sleep(Duration.ofSeconds(2));
           });
     }
+  }
+
+  private static long dropAndThenLoseTheLog(PlainCluster cluster) throws InterruptedException {
+    cluster.create("t", 1).write(RowChange.of("row").put("f", "q", "acknowledged"));
+    ServerLocation owner = cluster.ownerOf("t");
+    cluster.serverFaults = Faults.on(Faults.Call.COMMIT_FILE, "", new Faults.Fate.Refuse());
+    Admin admin = cluster.client.admin();
+    long id = admin.submit(OperationRequest.dropTable("t"));
+    cluster.await("it commits", () -> admin.operation(id).getCommitted());
+    cluster.kill(owner.getName());
+    cluster.storage.delete(new StoragePath(StorageLayout.serverLog(owner.getIncarnation())));
+    return id;
+  }
+
+  /** It may complete or be rolled back. Its deadline is ten minutes. */
+  private static void assertEndsByItself(PlainCluster cluster, long drop)
+      throws InterruptedException {
+    cluster.sleep(Duration.ofMinutes(11));
+    assertThat(Admin.hasEnded(cluster.client.admin().operation(drop)))
+        .as("the drop has ended")
+        .isTrue();
   }
 
   private static void afterLosing(BiConsumer<MemoryStorage, StoragePath> loss, Drop drop) {

@@ -7,6 +7,7 @@ import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileRemains;
@@ -242,6 +243,20 @@ class SalvageTest {
   }
 
   @Test
+  @KnownBug(id = "N11", failsWith = "[acknowledged after the log was given up]")
+  void alsoIfRepairWaitsForLessThanItsLease() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        9,
+        it -> {
+          Duration wait = Duration.ofSeconds(2);
+          it.set(RepairSettings.newBuilder().setWaitMillis(wait.toMillis()));
+          assertACutOffWriterStops(it, wait);
+        });
+  }
+
+  @Test
   void aWriterGoesOnForLongWithoutTheCatalogAndOneRack() {
     RepairScenario.runAtNewest(
         scratch,
@@ -265,35 +280,34 @@ class SalvageTest {
 
   private void assertACutOffWriterStops(int fileNodes) {
     RepairScenario.runAtNewest(
-        scratch,
-        3,
-        fileNodes,
-        it -> {
-          LogWriter writer = it.startLog(LOG, 5);
-          var inside = new ArrayList<>(List.of(it.service.clients.getLast().host()));
-          it.segmentsOf(LOG).getFirst().getCopiesList().forEach(copy -> inside.add(copy.getNode()));
-          var outside =
-              new ArrayList<>(List.of(it.service.clients.getFirst().host(), it.driver.host()));
-          it.service.consensus.members().forEach(member -> outside.add(member.name));
-          it.service.fileNodes.stream()
-              .map(node -> node.name)
-              .filter(name -> !inside.contains(name))
-              .forEach(outside::add);
-          for (String one : inside) {
-            for (String other : outside) {
-              it.service.simulation.links().ignore(one, other);
-              it.service.simulation.links().ignore(other, one);
-            }
-          }
-          it.await(120, status -> status.getRepair().getLost() > 0);
-          it.driver.sleep(RepairScenario.WAIT);
-          it.client.acceptLoss(Set.of(LOG));
-          it.client.salvageLog(LOG);
+        scratch, 3, fileNodes, it -> assertACutOffWriterStops(it, RepairScenario.WAIT));
+  }
 
-          assertThat(writer.append(new byte[1]).handle((_, failure) -> failure == null).join())
-              .as("acknowledged after the log was given up")
-              .isFalse();
-        });
+  private static void assertACutOffWriterStops(RepairScenario it, Duration repairWait)
+      throws InterruptedException {
+    LogWriter writer = it.startLog(LOG, 5);
+    var inside = new ArrayList<>(List.of(it.service.clients.getLast().host()));
+    it.segmentsOf(LOG).getFirst().getCopiesList().forEach(copy -> inside.add(copy.getNode()));
+    var outside = new ArrayList<>(List.of(it.service.clients.getFirst().host(), it.driver.host()));
+    it.service.consensus.members().forEach(member -> outside.add(member.name));
+    it.service.fileNodes.stream()
+        .map(node -> node.name)
+        .filter(name -> !inside.contains(name))
+        .forEach(outside::add);
+    for (String one : inside) {
+      for (String other : outside) {
+        it.service.simulation.links().ignore(one, other);
+        it.service.simulation.links().ignore(other, one);
+      }
+    }
+    it.await(120, status -> status.getRepair().getLost() > 0);
+    it.driver.sleep(repairWait);
+    it.client.acceptLoss(Set.of(LOG));
+    it.client.salvageLog(LOG);
+
+    assertThat(writer.append(new byte[1]).handle((_, failure) -> failure == null).join())
+        .as("acknowledged after the log was given up")
+        .isFalse();
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -446,6 +447,64 @@ class StoreOnOldDisksTest {
           RefloatClient other = store.connect(ClientOptions.DEFAULT);
           assertThat(other.admin().tables().isEmpty() || other.table("t").get("old").isPresent())
               .isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void alsoIfAnotherOperationThenHoldsIt() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          long hold =
+              client
+                  .admin()
+                  .submit(OperationRequest.holdTable("t").withDeadline(SECOND.multipliedBy(20)));
+          simulation.driver().sleep(SECOND);
+          loseTheRecordsOf(
+              () -> {
+                client.admin().cancel(hold);
+                client.admin().run(OperationRequest.dropTable("t").purging());
+              },
+              simulation,
+              store,
+              client);
+          simulation.driver().sleep(Duration.ofMinutes(1));
+
+          RefloatClient other = store.connect(ClientOptions.DEFAULT);
+          assertThat(other.admin().tables().isEmpty() || other.table("t").get("old").isPresent())
+              .isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "K34", failsWith = "the shard is not served here")
+  void aTableWhoseTruncationOnFullDisksWasUndoneServes() {
+    withATable(
+        1,
+        (simulation, store, client) -> {
+          // The empty table will open on server-1, whose eviction would cure a shard of its own.
+          client.admin().run(OperationRequest.moveShard("t", key("a"), "server-2"));
+          var much = new byte[2 << 20];
+          new Random(1).nextBytes(much);
+          client
+              .table("t")
+              .write(RowChange.of("large").put("f", key("q"), ByteString.copyFrom(much)));
+          store.files().fileNodes.forEach(node -> node.disk().reportFree(8 << 20));
+          simulation.driver().sleep(SECOND.multipliedBy(5));
+          long id = client.admin().submit(OperationRequest.truncateTable("t").purging());
+          // It gives up its flush after five seconds.
+          simulation.driver().sleep(Duration.ofMillis(4_900));
+          loseTheRecordsOf(
+              () -> {
+                client.admin().await(id);
+                store.files().fileNodes.forEach(node -> node.disk().reportFree(1 << 29));
+              },
+              simulation,
+              store,
+              client);
+
+          assertThat(store.connect(ClientOptions.DEFAULT).table("t").get("absent")).isEmpty();
         });
   }
 

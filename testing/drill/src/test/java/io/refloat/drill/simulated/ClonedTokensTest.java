@@ -1,0 +1,66 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import io.refloat.environment.ClusterVersion;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.MemoryStorage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An idempotency token that a table has seen does not count in its clone. */
+class ClonedTokensTest {
+  @Test
+  void aCloneTakesAWriteWhoseTokenOnlyItsSourceHasSeen() {
+    assertACloneTakesTheWrite(ClusterVersion.V10);
+  }
+
+  @Test
+  @KnownBug(id = "CN14", failsWith = "[the clone's value]")
+  void soDoesOneThatIsMadeAtVersion9() {
+    assertACloneTakesTheWrite(ClusterVersion.V9);
+  }
+
+  private static void assertACloneTakesTheWrite(ClusterVersion version) {
+    PlainCluster.run(
+        cluster -> {
+          RefloatClient client = startAnewAt(version, cluster);
+          client
+              .admin()
+              .run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+          client.table("t").write(put("old"));
+          client.admin().run(OperationRequest.createSnapshot("t", "s"));
+          client.admin().run(OperationRequest.cloneTable("s", "clone"));
+
+          client.table("clone").write(put("new"));
+
+          assertThat(client.table("clone").get("r").orElseThrow().text("f", "q"))
+              .as("the clone's value")
+              .hasValue("new");
+        });
+  }
+
+  private static RefloatClient startAnewAt(ClusterVersion version, PlainCluster cluster) {
+    cluster.liveServers().forEach(cluster::kill);
+    cluster.kill(PlainCluster.COORDINATOR.host());
+    var storage = new MemoryStorage(cluster.simulation.node("other-storage"));
+    cluster.startCoordinator(storage, it -> it.withFirstVersion(version));
+    cluster.startServer("other-server", storage);
+    SimulatedNode node = cluster.simulation.node("gateway");
+    return RefloatClient.connect(
+        List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, node.network(), node);
+  }
+
+  private static RowChange put(String value) {
+    return RowChange.of("r")
+        .put("f", "q", value)
+        .withIdempotencyToken(copyFromUtf8("token-one"), 0, 0);
+  }
+}
