@@ -25,6 +25,7 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Everyday requests at version 8: gets pass HBase, and nothing reaches twice its rate](requests-at-version-8.md)
 - [The write path's drills at version 8](writes-at-version-8.md)
 - [What a dashboard's reads cost](dashboards.md)
+- [What the fixes up to version 10 cost](cost-at-version-10.md)
 
 ## Independent checks of the promises
 
