@@ -489,3 +489,7 @@ Somebody who wrote none of them read the changes up to `3c768446`, and the last 
 | `spare.pml` | Too narrow | Stricter. Spin finds no error in it, and one for each of its six mistakes |
 | `LostLogTest`'s plain drop | Yes, it demanded a day's wait | As strict. The wait keeps a case, for a log that is lost later |
 | `ChangedLimitsTest` | Outdated | As strict. The same refusal is demanded, and must end when room is made |
+
+## A fence by values (BG1)
+
+`RetriedRowsTest.aRetriedPutKeepsOutNoPutOfAnotherValue` went with the unsafe rule that it demanded, which no release had. `aRetryKeepsOutAChangeOfWhichItRepeatsAPart` replaces it, and `HeldUpWriteTest` has the starved writer. The author of the old test agrees.

@@ -306,11 +306,11 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | none | [An operator's compaction waited for a minute after each recovery](operators-compaction-waited-after-a-recovery.md) | fixed |
 | none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |
 | BK3, BK5 (N3), BK8, BK9 (AS2), UP10 (DR9), AS1 | [A backup was listed as complete, and could not be restored](complete-backup-could-not-be-restored.md) | fixed |
-| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed |
+| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
 | BK1, BK2, BK4 (DR2), BK10, BK13, PC13, N41 | [Backups and restores took all the memory, room and time that they liked](backups-and-restores-had-no-bounds.md) | fixed |
 | BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |
 | OP4, OP5, OP6 | [After an empty variable, or in another locale, a command deleted the wrong thing](empty-variable-or-locale-deleted-the-wrong-thing.md) | fixed |
-| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed |
+| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
 | UP1, UP2 | [One invalid name froze all of a client's maps](an-invalid-name-froze-every-map.md) | fixed |
 | GU1 | [A reader's false clock readings deleted cells](false-clock-readings-deleted-cells.md) | fixed |
 | GU2 | [A writer vouched for a wrong wall clock](a-writer-vouched-for-a-wrong-wall-clock.md) | fixed |
@@ -355,7 +355,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
 | AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
 | GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
-| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
+| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed in part |
 | N59 | [A new node used a catalog that was too old to tell its format](catalog-that-told-no-format-was-used.md) | fixed |
 | GW19 | [The alteration of another family began a wide row's read again](other-familys-alteration-restarted-a-row.md) | fixed |
 | GW18 | [A gateway uploaded a large write many times over a slow link](large-write-was-uploaded-many-times.md) | fixed |
@@ -432,7 +432,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
-| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed |
+| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12, BS2 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
@@ -472,3 +472,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | CO17 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left) | open |
 | CO18 | [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
+| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
+| FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |

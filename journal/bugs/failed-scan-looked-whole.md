@@ -1,6 +1,6 @@
 # What a failed scan had printed was imported as a whole table
 
-Id: OP7 (N20). Status: fixed.
+Id: OP7 (N20). Status: fixed in part.
 
 Found by: an independent test of the operator's tools at `67bf8071`.
 

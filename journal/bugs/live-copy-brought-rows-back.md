@@ -1,6 +1,6 @@
 # The live copy from HBase brought deleted rows back
 
-Id: GW20 (N20). Status: fixed.
+Id: GW20 (N20). Status: fixed in part.
 
 Found by: reading the example, whose manual warned of it.
 

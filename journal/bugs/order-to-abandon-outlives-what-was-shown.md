@@ -41,6 +41,6 @@ After the copy of a sorted file, storage is asked again what is left. If there i
 
 The salvage of a log or of runs notes which nodes are silent before it looks (`SharedStorage.silentNodes`). If one of them is back when the log's remains are about to be recorded, or when a shard has copied its runs, it begins again.
 That costs two calls to the catalog for each log or shard. To search the copies again, as for a sorted file, would have made each of thousands of shards wait for a dead node's timeout. Both cases of `AbandonLostTest.nothingIsGivenUpOnADiskThatReturnsDuringTheSalvage`, on storage in memory, were seen to fail without it.
-At first only that storage answered the question, so the fix did nothing in a real cluster. An independent tester saw that by reading. `SalvageTest.whoeverSalvagesLearnsOf…` asks the file service, and failed until then.
+At first only that storage answered the question, so the fix did nothing in a real cluster. An independent tester saw that by reading (BK20). `SalvageTest.whoeverSalvagesLearnsOf…` asks the file service, and failed until then.
 
 A disk that returns after that last look is too late. Some look must be the last, and until the catalog hears a node, it cannot be told from one that is gone.

@@ -1,6 +1,6 @@
 # A prune, a deletion or a late coordinator destroyed a good backup
 
-Id: BK6, BK7, BK12, PC7. Status: fixed.
+Id: BK6, BK7, BK12, PC7. Status: fixed in part.
 
 Found by: an independent test of backups at `67bf8071`, and one of procedures (PC7).
 

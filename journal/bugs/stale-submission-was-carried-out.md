@@ -1,6 +1,6 @@
 # A drop through a gateway was begun after its call had ended
 
-Id: CN11, BC2, CN18, CN19, CN23. Status: fixed.
+Id: CN11, BC2, CN18, CN19, CN23. Status: fixed in part.
 
 Found by: an independent test of the clients at `2e3b458a`, on real processes.
 

@@ -74,4 +74,4 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [Where version 8 left us](after-version-8.md)
 - [Two wrong verdicts of the independent check of the promises](judges-at-version-9.md)
 - [Independent tests of the fixes at version 9](testers-at-version-9.md)
-- [Independent tests at version 10](testers-at-version-10.md)
+- [Independent tests at version 10](testers-at-version-10.md), and [further ones with the first closing runs](closing-runs-at-version-10.md)
