@@ -4,7 +4,7 @@ All shared one machine of 32 cores, at a load of 40 to 230, so their times say l
 
 ## Independent tests
 
-Nine models that had not written the code tested it on real processes. Each find has [its page](../bugs/README.md).
+Eight models that had not written the code tested it on real processes. Each find has [its page](../bugs/README.md).
 
 | at | part | found |
 |---|---|---|
