@@ -474,3 +474,4 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
+| RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | open |

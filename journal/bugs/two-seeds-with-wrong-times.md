@@ -10,4 +10,4 @@ Found by: the developers, in [1,000 fresh seeds](../runs/closing-runs-at-version
 | SD5 | 820715 | wide | A picked timestamp was 131 ms further behind than the 5 s that are allowed |
 
 Neither has been traced. That build lacked [the fixes of SD2 and SD3](one-leap-was-believed.md).
-Both seeds pass at `1cfbe20b`, but that shows nothing, since any change gives a seed another schedule. So there is no expected failure yet. The next step is to replay them at `99824313` with `--log`, and then with those fixes laid over it.
+Both seeds pass at `1cfbe20b`, but that shows nothing, since any change gives a seed another schedule. So there is no expected failure yet. Both repeat at `99824313`. With those fixes laid over it, SD4 passes and SD5 still fails.
