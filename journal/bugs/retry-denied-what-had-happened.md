@@ -24,7 +24,7 @@ The first `UndoCheck` took the purge off every request at version 5. That, and t
 
 ## Tests
 
-`LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsAnOlderCoordinatorsRefusalOfAField` were seen to fail without the fix. So was `UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5`. `StoredClusterTest` tries the drop, and was run only with it.
+`LoadOutcomeTest.aRepeatedCommitNeverDeniesALoadThatIsAttached` and `AdminTest.soIsARefusalThatAnUpgradeWouldEnd` were seen to fail without the fix. So was `UndoAndRoomTest.aProgramsDropIsNotFinalUnaskedAtVersion5`. `StoredClusterTest` tries the drop, and was run only with it.
 
 ## Cost
 
