@@ -3,7 +3,10 @@
 The journal says why Refloat is as it is. Each decision has a page with the problem, the options and their numbers, what was chosen, and the wrong guesses.
 A page tells of its own time, so its names and figures may be out of date. [The manual](../README.md#read-on) describes today's product, and its [glossary](../docs/glossary.md) explains the terms.
 
-Beside the decisions below there are [the bugs](bugs/README.md), [the runs and reviews](runs/README.md), [every promise with its check](promises.md), and [every check that was changed](changed-checks.md). [Where version 8 left us](runs/after-version-8.md) says what should come next.
+Refloat was written and tested by language models. The journal's developers, testers and reviewers are all models, and "independent" means one that had not written the code in question.
+
+Beside the decisions below there are [the bugs](bugs/README.md), [the runs and reviews](runs/README.md), [every promise with its check](promises.md), and [every check that was changed](changed-checks.md).
+What should come next is in [the known issues](../docs/known-issues.md), and in the targets that [the benchmarks](../docs/benchmarks.md) mark as missed.
 
 ## The ten decisions that matter most
 

@@ -2,7 +2,7 @@
 
 This list was drawn up independently of the code, from the user's brief (**B**), [the design](../docs/internals/design.md) (**D**),
 the README, [deploying.md](../docs/operating/deploying.md), [operations.md](../docs/operating/operations.md), [bigtable.md](../docs/using/bigtable.md) and the command line's description (**C**), and the contracts in `protocol` (**P**) and `storage` (**S**).
-The [latest check](runs/promise-check-last-round.md) is against [the list as it stood at `0c425d1a`](runs/promises-at-0c425d1a.md).
+[The independent checks](runs/README.md#independent-checks-of-the-promises) each go by the list as it stood then, such as [that of `0c425d1a`](runs/promises-at-0c425d1a.md).
 Where a promise is still broken, the [known issues](../docs/known-issues.md) say so.
 
 Users have [the guarantees](../docs/using/guarantees.md) and [the manual's fault model](../docs/using/fault-model.md), which wins where it differs from the section below.

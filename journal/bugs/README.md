@@ -2,6 +2,13 @@
 
 Each bug has a page with how it showed, its cause, the cures that were weighed, and its test. Tests and [the known issues](../../docs/known-issues.md) refer to bugs by these ids.
 
+These have the most to teach:
+
+- [Marking a slow writer's puts](marked-puts-were-lost.md) and [taking a read error for damage](unreadable-copy-gave-no-answer.md) each passed their tests, lost acknowledged writes, and were undone. Both had traded a delay for a rule about what may be thrown away.
+- [Two old disks look like a shorter log](two-old-disks-look-like-a-shorter-log.md) shows how far a store can notice disks that lose synced writes.
+- [An abandoned attempt lands after its retry](abandoned-attempt-lands-after-its-retry.md) shows what a gateway can promise to clients that do not number their writes.
+- [One machine's leap of both clocks](one-leap-was-believed.md) shows how a failing seed is traced, and why it proves nothing on a later build.
+
 ## Open, or fixed only in part
 
 | id | what happened | status |
@@ -10,7 +17,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
-| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md). [Wrong wall clocks erased cells, or kept their table offline](wrong-clocks-erased-cells.md) | fixed in part; the rest is in the fault model |
+| C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part; the rest is in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
 | C35 | [A drained server gets shards that every other server has failed to open](drained-server-gets-shards-that-others-fail-to-open.md) | fixed in part |
 | N34 | [No sorted file is deleted without a coordinator](no-file-is-deleted-without-a-coordinator.md) | open |
@@ -68,14 +75,24 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
-| CO17, CO18 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left). [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
-| N44 | [A revoked name still gets in at a node that lacks the list](one-certificate-cannot-be-revoked.md) | open |
+| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 and CO18 are open |
+| N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | N44 is open |
 | CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed in part |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part |
 | CN14, BC1, CN21 | [A clone dropped writes whose tokens only its source had seen](clone-took-its-sources-tokens.md) | fixed in part |
 | BK11 | [An outage counted twice in a table that came back](outage-counted-twice.md) | fixed in part |
 | PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part |
 | CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
+| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
+| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
+| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed in part |
+| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
+| CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
+| RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
+| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
+| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
+| FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
+| RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | open |
 
 ## Fixed
 
@@ -193,7 +210,7 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | F11 | [An upgrade that was refused left two builds running](refused-upgrade-left-two-builds-running.md) | fixed |
 | F12 | [A leader of the catalog that nobody could call led for ever](catalog-leader-that-nobody-can-call.md) | fixed |
 | F13 | [A catalog that hears no file node calls every file lost](catalog-gave-up-every-node.md) | fixed |
-| F15 | [`lost abandon` gave up more than was shown if the last node went away after the order](order-to-abandon-outlives-what-was-shown.md) | fixed |
+| F15, N8 | [`lost abandon` gave up more than was shown if the last node went away after the order](order-to-abandon-outlives-what-was-shown.md) | fixed |
 | F16 | [A file node that restarted at a new address while cut off from the catalog stayed dead](moved-file-node-finds-no-relay.md) | fixed |
 | F17 | [Retiring was refused after it had ended](retiring-was-refused-after-it-had-ended.md) | fixed |
 | F20 | [The search past a damaged entry took hours](search-past-damage-never-ended.md) | fixed |
@@ -233,7 +250,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | K13 | [On full disks, a recovery that had to write files waited for room](recovery-waits-on-full-disks.md) | fixed |
 | K21 | [When most heirs crept, they kept their shards without a limit](creeping-heirs-kept-their-shards.md) | fixed |
 | K24 | [A coordinator that alone was slow was not replaced](slow-coordinator-was-not-replaced.md) | fixed |
-| K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | fixed |
 | K29 | [Clients share a port and its threads with nodes](clients-share-a-port-with-nodes.md). [Callers that never take their answers hold up other large reads](unread-replies-hold-up-large-reads.md) | fixed |
 | K30 | [With Hadoop's default settings a lost rack stopped the whole cluster, and an open log could lose writes](hdfs-defaults-make-a-lost-rack-slow.md) | fixed |
 | K32 | [A small server took versions that it then refused to return](large-versions-refused.md) | fixed |
@@ -306,11 +322,9 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | none | [An operator's compaction waited for a minute after each recovery](operators-compaction-waited-after-a-recovery.md) | fixed |
 | none | [Servers kept old clients' clocks, and each shard's first files](servers-kept-what-they-no-longer-needed.md) | fixed |
 | BK3, BK5 (N3), BK8, BK9 (AS2), UP10 (DR9), AS1 | [A backup was listed as complete, and could not be restored](complete-backup-could-not-be-restored.md) | fixed |
-| BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
 | BK1, BK2, BK4 (DR2), BK10, BK13, PC13, N41 | [Backups and restores took all the memory, room and time that they liked](backups-and-restores-had-no-bounds.md) | fixed |
 | BK15, BK16, BK17 (AS7), AS6, AS9 | [One passing trouble stopped a backup, or all backups in its place](one-trouble-stopped-a-backup.md) | fixed |
 | OP4, OP5, OP6 | [After an empty variable, or in another locale, a command deleted the wrong thing](empty-variable-or-locale-deleted-the-wrong-thing.md) | fixed |
-| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
 | UP1, UP2 | [One invalid name froze all of a client's maps](an-invalid-name-froze-every-map.md) | fixed |
 | GU1 | [A reader's false clock readings deleted cells](false-clock-readings-deleted-cells.md) | fixed |
 | GU2 | [A writer vouched for a wrong wall clock](a-writer-vouched-for-a-wrong-wall-clock.md) | fixed |
@@ -355,7 +369,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | UP5 | [During an upgrade, a gateway called a delayed write invalid](gateway-sent-a-field-too-early.md) | fixed |
 | AS11 | [`CreateBackup` outlasted its call](create-backup-outlasted-its-call.md) | fixed |
 | GW15 | [A `CreateTable` that lost a race ended `ABORTED`](lost-race-to-create-was-aborted.md) | fixed |
-| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed in part |
 | N59 | [A new node used a catalog that was too old to tell its format](catalog-that-told-no-format-was-used.md) | fixed |
 | GW19 | [The alteration of another family began a wide row's read again](other-familys-alteration-restarted-a-row.md) | fixed |
 | GW18 | [A gateway uploaded a large write many times over a slow link](large-write-was-uploaded-many-times.md) | fixed |
@@ -425,18 +438,15 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | ST13 | [What a crash left behind a log was counted as damage](padding-was-reported-as-damage.md) | fixed |
 | F14 | [A good leader of the catalog was unseated while most members could not call out](good-catalog-leader-is-unseated.md) | fixed |
 | N19 | [A new catalog answered the clients of the one that it replaced](new-catalog-answered-strangers.md) | fixed |
-| N8 | [A second `lost abandon` gave up more of an earlier one's files](order-to-abandon-outlives-what-was-shown.md#a-second-order-n8) | fixed |
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CO9 | [A retired file node stayed a keeper](retired-node-stayed-a-keeper.md) | fixed |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
-| CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
 | CO11 | [On slow disks, the middle of a segment was out of reach](seek-began-again-at-each-try.md) | fixed |
 | OT8, OT12, BS2 | [A node's short absence cost a dropped table its undo](short-absence-cost-the-undo.md) | fixed |
-| BP1, CO16 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | fixed |
 | RD40 | [Two builds made different schemas of one log](builds-replayed-an-undo-differently.md) | fixed |
 | OT9 | [Two hung places took every lane of a server](two-hung-places-took-every-lane.md) | fixed |
 | PC22 | [A successor forgot the room of a running restore](successor-forgot-a-restores-room.md) | fixed |
@@ -455,7 +465,6 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD8, RD9 | [Batches mishandled the client's own limit on memory](batches-met-the-clients-own-limit.md) | fixed |
 | RD10, RD11 | [Two kinds of input were altered in silence](input-was-rounded-in-silence.md) | fixed |
 | RD12, RD13, RD14 | [Three failures were told wrongly](three-failures-were-told-wrongly.md) | fixed |
-| CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD15, RD16 | [Flush notes piled up, and one that did not fit stopped a recovery in silence](flush-notes-piled-up.md) | fixed |
 | RD17 | [A change read whole values for their timestamps](timestamps-were-read-with-their-values.md) | fixed |
 | RD18 | [Decoded columns were in no budget](decoded-columns-had-no-budget.md) | fixed |
@@ -465,13 +474,5 @@ Each bug has a page with how it showed, its cause, the cures that were weighed, 
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
 | RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |
-| RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
-| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |
-| CO17 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left) | open |
-| CO18 | [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
-| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
-| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
-| FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
-| RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | open |

@@ -2,6 +2,17 @@
 
 These pages record measurements, checks and reviews as they were at the time, failures included. Each list goes roughly from the oldest to the newest. [The manual's benchmarks](../../docs/benchmarks.md) have the current figures.
 
+Begin with these:
+
+| to learn | read |
+|---|---|
+| how a rack's loss goes at the full 600 servers | [Separate machines at version 8](separate-machines-at-version-8.md) |
+| how requests compare with HBase's | [Everyday requests at version 8](requests-at-version-8.md) |
+| what correctness cost in speed | [What the fixes up to version 10 cost](cost-at-version-10.md) |
+| where further bugs may be | [The leads at version 8, and what came of them](leads-at-version-8.md) |
+
+In older pages, "the last round" means the fixes that followed `0c425d1a`.
+
 ## Recoveries
 
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
@@ -14,7 +25,6 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [`twentieth` at version 7: 1.3 s against 2.2, and still over the limit](twentieth-at-version-7.md)
 - [`twentieth` at version 8: 1.3 s against 1.6, and still over the limit](twentieth-at-version-8.md)
 - [Quick verdicts on separate machines](separate-machines-with-quick-verdicts.md)
-- [Separate machines at version 8](separate-machines-at-version-8.md)
 
 ## Requests
 
@@ -22,10 +32,8 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [What the last round's fixes cost](cost-of-the-fixes.md)
 - [Everyday requests: gets twice as fast, and batches 11% slower](requests-at-version-6.md)
 - [Everyday requests at version 7: gets double again, and are still behind HBase](requests-at-version-7.md)
-- [Everyday requests at version 8: gets pass HBase, and nothing reaches twice its rate](requests-at-version-8.md)
 - [The write path's drills at version 8](writes-at-version-8.md)
 - [What a dashboard's reads cost](dashboards.md)
-- [What the fixes up to version 10 cost](cost-at-version-10.md)
 
 ## Independent checks of the promises
 
@@ -60,7 +68,6 @@ These pages record measurements, checks and reviews as they were at the time, fa
 - [An independent test of snapshots, backups and blocks by columns](independent-test-of-snapshots.md)
 - [An independent hunt in version 7's mechanisms](independent-hunt-version-7.md)
 - [A new user follows the manual at version 8](new-user-at-version-8.md)
-- [The leads at version 8, and what came of them](leads-at-version-8.md)
 
 ## Where each stage of the work ended
 
