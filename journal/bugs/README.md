@@ -93,6 +93,11 @@ These have the most to teach:
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | open |
+| CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed in part |
+| CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed in part |
+| OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed in part |
+| CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed in part |
+| RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed in part |
 
 ## Fixed
 
@@ -374,7 +379,6 @@ These have the most to teach:
 | GW18 | [A gateway uploaded a large write many times over a slow link](large-write-was-uploaded-many-times.md) | fixed |
 | GW17 | [A gateway whose clock was slow had its idempotency tokens forgotten](slow-clock-lost-its-tokens.md) | fixed |
 | GW16 | [A backup that waited for its turn was not found](waiting-backup-was-not-found.md) | fixed |
-| CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed |
 | OP8, N38 | [A mount that never answered kept a machine's other nodes down](hung-mount-kept-a-machine-down.md) | fixed |
 | OP9 | [`cluster down` killed a deployed machine, and denied it](down-killed-nodes-and-denied-it.md) | fixed |
 | OT3 | [A damaged `cluster-id` kept a machine's servers down](damaged-cluster-id-kept-nodes-down.md) | fixed |
@@ -398,7 +402,6 @@ These have the most to teach:
 | CL6, CL17 | [A client did not report an operation that was lost](client-missed-a-lost-operation.md) | fixed |
 | N6 | [The loss of the coordinators' log went unnoticed until none could start](lost-procedure-log-went-unnoticed.md) | fixed |
 | CL7, CL8 | [The client's `close` waited for a callback, and pinned callbacks stopped every client](close-waited-for-a-callback.md) | fixed |
-| CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed |
 | CN5, CN6 | [Batches learned of families one at a time, or forgot a change in doubt](batches-learned-families-one-at-a-time.md) | fixed |
 | ST3 | [A seal on full disks needed room for a whole segment](seal-needed-room-for-a-whole-segment.md) | fixed |
 | ST7, ST14 | [Retired file nodes were still chosen and counted](retired-nodes-still-counted.md) | fixed |
@@ -406,7 +409,6 @@ These have the most to teach:
 | OT4 | [One place that hung kept every lane for copies](hung-place-kept-every-lane.md) | fixed |
 | OT5 | [The mark of a failed scan became part of a row's key](failed-scans-mark-became-a-key.md) | fixed |
 | OT6 | [A backup that failed in an unmounted folder kept its name](unmounted-folder-passed-for-a-discard.md) | fixed |
-| OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed |
 | DA7 | [Patterns within the documented limits were refused](patterns-within-the-limits-were-refused.md) | fixed |
 | AS8 | [The end of a stream overtook the calls that waited on it](streams-end-overtook-its-frames.md) | fixed |
 | SN15 | [An operation kept healthy shards closed until its deadline](healthy-shards-stayed-closed.md) | fixed |
@@ -422,7 +424,6 @@ These have the most to teach:
 | DA4, DA9 | [Long reads within one row began again with each try](long-reads-began-again.md) | fixed |
 | CL9, CL14 | [Calls that a slow link could carry timed out](slow-links-timed-out.md) | fixed |
 | CL19 | [A client whose connections were all half open waited 20 s](all-connections-half-open.md) | fixed |
-| CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed |
 | CN13 | [A batch was held to a family that had long been dropped](batch-was-held-to-an-old-guess.md) | fixed |
 | BR2 | [Idempotency tokens made a shard refuse new writes](tokens-crowd-out-new-writes.md) | fixed |
 | none | [Two first scans of a pinned handle saw different families of one name](first-scans-saw-two-families.md) | fixed |
@@ -456,7 +457,6 @@ These have the most to teach:
 | OT11 | [A backup that was given again held up its table](repeated-backup-held-up-its-table.md) | fixed |
 | BC3, BC4, CN22 | [A scanner's position passed an unread page, and a timeout could jam it](position-passed-an-unread-page.md) | fixed |
 | CO10 | [After a takeover, closes were repeated one call at a time](closes-were-repeated-one-by-one.md) | fixed |
-| RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed |
 | RD2, RD3 | [A large bulk load cost the coordinator unbounded memory and time](large-loads-outgrew-the-coordinator.md) | fixed |
 | RD4 | [A refusal for want of a version denied a copy that was still on its way](early-refusal-spoke-for-a-late-copy.md) | fixed |
 | RD5 | [A damaged certificate was taken up as a renewal](damaged-certificate-was-taken-up.md) | fixed |

@@ -1,6 +1,6 @@
 # An application's full heap ended the thread of timers
 
-Id: CL15. Status: fixed.
+Id: CL15. Status: fixed in part.
 
 Found by: an independent test of the client at `67bf8071`, on real processes.
 
@@ -25,4 +25,8 @@ Two such flags are now a `Reminder`, which sets a new alarm once the old one is 
 
 ## Cost
 
-A look at the clock in each turn. If an alarm could not even be set, the requests of that moment end only after the client's next request or answer.
+A look at the clock in each turn.
+
+## What is left
+
+This is known by reading, and has no test. If an alarm could not even be set, the requests of that moment end only after the client's next request or answer.

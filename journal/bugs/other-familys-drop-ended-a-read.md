@@ -1,6 +1,6 @@
 # Dropping a family ended reads through a gateway that did not select it
 
-Id: CN15. Status: fixed.
+Id: CN15. Status: fixed in part.
 
 Found by: an independent test of the clients at `2e3b458a`.
 
@@ -13,7 +13,7 @@ A family counts if its cells may pass, or reach a condition, an offset, a limit 
 
 **Options.** To go on under a new pin would miss a needed family that is replaced at that moment. To expand the pattern by the table's schema would make each read wait for a coordinator.
 
-**Limit.** The names are not known below cluster version 9, nor to a resumed read if they take over 2 KB. Such a read still ends at any drop.
+**Limit.** The names are not known below cluster version 9, nor to a resumed read if they take over 2 KB. Such a read still ends at any drop. `NamesakeTest.alsoIfTheFamiliesHaveLongNames` is the expected failure.
 
 **Tests.** Three of `OtherFamilyDroppedTest` were seen to fail without the fix. `NamesakeTest` has one for a resumed read.
 

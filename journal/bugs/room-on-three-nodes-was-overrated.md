@@ -1,6 +1,6 @@
 # The room on three file nodes was overrated by half
 
-Id: OT7, UN2, UN3. Status: fixed.
+Id: OT7, UN2, UN3. Status: fixed in part.
 
 Found by: an independent test of the operator's tools at `3267f43f`, which tried to break the fixes of backups and commands on real processes.
 
@@ -24,7 +24,12 @@ A second test, at `2e3b458a`, read the same mistake in three more places. Tests 
 | UN2 | With four file nodes or more the sum was divided by three, though one roomy node takes only one copy | The nodes other than the roomiest must take two copies, and those other than the two roomiest one |
 | UN3 | Restores that ran together were each admitted against the same room | `RoomClaims` subtracts what the others have yet to copy |
 
-The file service's estimate still ignores racks. Claims were [at first not stored](successor-forgot-a-restores-room.md).
+Claims were [at first not stored](successor-forgot-a-restores-room.md).
+
+## What is left
+
+The file service's estimate still ignores racks. With three roomy nodes in one rack it gives 956 MiB, though the two other racks have 660 MiB free between them, reserves included.
+`RoomInRacksTest` shows that, and is expected to fail. No restore was run on such disks, and no fix has been tried.
 
 ## Tests
 

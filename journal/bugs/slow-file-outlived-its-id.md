@@ -1,6 +1,6 @@
 # A file that took over an hour to write could never be stored
 
-Id: RD1. Status: fixed.
+Id: RD1. Status: fixed in part.
 
 Found by: an independent test of backups at `67bf8071`, as a lead from reading. A test then showed it.
 
@@ -16,7 +16,11 @@ A segment's id expires after twelve eras of five minutes, and its copies are the
 
 After eight eras the writer reads back what it has written, and writes it again at full speed under a new id. Frames' checksums include the id, so copies cannot be renamed.
 
-We rejected a renewal of the id in the catalog, which needs a new command and format. Our first draft always rewrote. A file that was slow because of storage itself would then never have ended, so one that has waited ten minutes for storage goes on as before, and still has only the hour.
+We rejected a renewal of the id in the catalog, which needs a new command and format. Our first draft always rewrote. A file that was slow because of storage itself would then never have ended, so one that has waited ten minutes for storage goes on as before.
+
+## What is left
+
+Such a file still has only the hour. That is known by reading. A writer waits only once 4 MB are in flight, so a test would have to write hundreds of megabytes, and there is none.
 
 ## Tests
 

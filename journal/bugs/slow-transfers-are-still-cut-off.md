@@ -1,6 +1,6 @@
 # Large values on slow links were still cut off
 
-Id: CN9. Status: fixed.
+Id: CN9. Status: fixed in part.
 
 Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
@@ -40,4 +40,9 @@ The finder's programs were run again, once each, on real processes, and no reque
 
 ## Cost
 
-A large read can wait up to 42 s for the memory of a slow reader, where it waited 5 s. Readers on links under 2 Mbit/s still make way after 5 s when the memory is wanted, since whoever waits behind them would time out.
+A large read can wait up to 42 s for the memory of a slow reader, where it waited 5 s.
+
+## What is left
+
+Readers on links under 2 Mbit/s still make way after 5 s when the memory is wanted, since whoever waits behind them would time out.
+`ReplyPaceTest.soDoesASteadyLinkOfOneAndAHalfMegabits` is the expected failure. It shows that such a reply is not spared, but stages no whole read.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.refloat.knownbug.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,15 @@ class ReplyPaceTest {
     for (int burst = 0; burst < 10; burst++) {
       sendAndWait(1 << 20, 3);
       assertThat(pace.isKept()).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "CN9", failsWith = "its reply is spared")
+  void soDoesASteadyLinkOfOneAndAHalfMegabits() {
+    for (int burst = 0; burst < 50; burst++) {
+      sendAndWait(1_500_000 / 8, 1);
+      assertThat(pace.isKept()).as("its reply is spared").isTrue();
     }
   }
 

@@ -66,6 +66,10 @@ class NamesakeTest extends BigtableTestCase {
 
   @Test
   void aResumedReadGoesOnIfItsFilterDoesNotNeedTheDroppedFamily() {
+    assertAResumedReadOutlastsAnotherFamilysDrop();
+  }
+
+  private void assertAResumedReadOutlastsAnotherFamilysDrop() {
     write("r", set("f", "q", 0, "v"));
     var request = ReadRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
     request.getFilterBuilder().setFamilyNameRegexFilter("f|h");
@@ -74,6 +78,16 @@ class NamesakeTest extends BigtableTestCase {
     cluster.admin.modifyFamilies(ModifyColumnFamiliesRequest.of(name).dropFamily("g"));
 
     resume.run();
+  }
+
+  @Test
+  @KnownBug(id = "CN15", failsWith = "a family was dropped")
+  void alsoIfTheFamiliesHaveLongNames() {
+    var families = ModifyColumnFamiliesRequest.of(name);
+    IntStream.range(0, 40).forEach(i -> families.addFamily("x".repeat(60) + i));
+    cluster.admin.modifyFamilies(families);
+
+    assertAResumedReadOutlastsAnotherFamilysDrop();
   }
 
   @Test
