@@ -29,5 +29,5 @@ If the catalog is away for over 30 s, and file nodes in two racks fail meanwhile
 
 ## What is left
 
-A cut that leaves too few file nodes outside, to which an operator then adds new ones. The first test has that cut, and is expected to fail. Inside, it is just a dead catalog and a dead rack, which a server must outlast. The lease also grows with the timeouts, and is too long if they are doubled, or if `repair --wait` is set below it.
+A cut that leaves too few file nodes outside, to which an operator then adds new ones. The first test has that cut, and is expected to fail. Inside, it is just a dead catalog and a dead rack, which a server must outlast. The lease also grows with the timeouts, and is too long if they are doubled, or if `repair set --wait` is set below it.
 `SalvageTest.alsoIfRepairWaitsForLessThanItsLease` has a wait of 2 s, and is expected to fail too.
