@@ -57,6 +57,31 @@ class BalancerTest {
         });
   }
 
+  /** Each stall begins just as a calm round has let the first move start. */
+  @Test
+  void aBacklogThatComesAndGoesPutsItOffForOneMinuteInAll() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          for (int table = 0; table < 8; table++) {
+            cluster.complete(Ask.create("u" + table, "bcdefghijklmnopqrstuvwx"));
+          }
+          loseAndBringBack(cluster, 0, 1);
+          cluster.await("the first move", () -> !cluster.unasked().isEmpty());
+
+          for (int stalls = 0; stalls < 5; stalls++) {
+            cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(500));
+            cluster.sleep(Duration.ofSeconds(1));
+            cluster.servers.forEach(server -> server.logStalled = Duration.ZERO);
+            cluster.sleep(Duration.ofSeconds(19));
+          }
+
+          assertThat(cluster.shardCounts().getFirst()).isGreaterThanOrEqualTo(52);
+        });
+  }
+
   @Test
   void switchingItOffOutlastsARestart() {
     SimulatedCluster.run(

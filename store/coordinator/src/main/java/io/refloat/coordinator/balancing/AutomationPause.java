@@ -11,12 +11,12 @@ final class AutomationPause {
   private final Term term;
   private final BooleanSupplier clusterIsBehind;
 
-  /** Since the last recovery, or the last round in which the cluster was never behind. */
+  /** When the present backlog began. One that comes and goes counts as the same. */
   private long behindSinceNanos;
 
+  private long lastBehindNanos;
   private long orphans;
   private long orphansSinceNanos;
-  private boolean wasBehind;
   private boolean wasPaused;
   private volatile String reason = "";
 
@@ -24,6 +24,7 @@ final class AutomationPause {
     this.term = term;
     this.clusterIsBehind = clusterIsBehind;
     behindSinceNanos = term.nanos();
+    lastBehindNanos = behindSinceNanos - longestWait();
     term.metrics()
         .gauge(
             "refloat_automation_paused",
@@ -37,13 +38,18 @@ final class AutomationPause {
    * slow. Nor do they wait longer for a recovery that has stopped getting on.
    */
   boolean update(long missingOrphans) {
-    long longestWait = term.timeouts().lastResort().toNanos() * 2;
+    long longestWait = longestWait();
     if (missingOrphans != orphans) {
       orphans = missingOrphans;
       orphansSinceNanos = term.nanos();
     }
     boolean behind = clusterIsBehind.getAsBoolean();
-    wasBehind |= behind;
+    if (behind) {
+      if (term.nanos() - lastBehindNanos >= longestWait) {
+        behindSinceNanos = term.nanos();
+      }
+      lastBehindNanos = term.nanos();
+    }
     if (orphans > 0 && term.nanos() - orphansSinceNanos < longestWait) {
       behindSinceNanos = term.nanos();
       return pause("a recovery");
@@ -56,14 +62,10 @@ final class AutomationPause {
     if (term.storage().space().isFull()) {
       pause("disk space");
     }
-    if (!wasBehind) {
-      behindSinceNanos = term.nanos();
-    }
     boolean wasCalm = !wasPaused;
     if (wasCalm) {
       reason = "";
     }
-    wasBehind = false;
     wasPaused = false;
     return wasCalm;
   }
@@ -71,6 +73,10 @@ final class AutomationPause {
   /** What they wait for, or an empty string. */
   String reason() {
     return reason;
+  }
+
+  private long longestWait() {
+    return term.timeouts().lastResort().toNanos() * 2;
   }
 
   private boolean pause(String awaited) {
