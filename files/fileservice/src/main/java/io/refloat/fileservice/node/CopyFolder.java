@@ -173,10 +173,13 @@ final class CopyFolder implements AutoCloseable {
         .toList();
   }
 
-  /** Only to see whether it can be done. It cannot on a disk that has been unmounted. */
-  void listBuckets() throws IOException {
+  /** Fails once the disk has been unmounted or emptied. Only a start sets the folder up again. */
+  void requireInPlace() throws IOException {
     try (Stream<Path> buckets = Files.list(copies)) {
-      var _ = buckets.count();
+      if (buckets.count() < BUCKETS
+          || (lock.look() == FolderLock.Found.NOTHING && Files.notExists(identity))) {
+        throw new IOException("its folder has been emptied; restart the node");
+      }
     }
   }
 
@@ -196,12 +199,7 @@ final class CopyFolder implements AutoCloseable {
   }
 
   private CopyFile make(SegmentId segment, Path path, OpenOption... options) throws IOException {
-    try {
-      return new CopyFile(disk, segment, disk.open(path, options));
-    } catch (NoSuchFileException e) {
-      makeBuckets(); // the disk was emptied under the running node
-      throw e;
-    }
+    return new CopyFile(disk, segment, disk.open(path, options));
   }
 
   private void makeBuckets() throws IOException {

@@ -79,7 +79,7 @@ final class DiskProbe implements AutoCloseable {
   }
 
   private void probe() throws IOException {
-    folder.listBuckets();
+    folder.requireInPlace();
     stepDone();
     try (FileChannel file = folder.openProbe()) {
       var written = ByteBuffer.allocate(BYTES).putLong(0, environment.nanos());

@@ -8,13 +8,18 @@ import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.NodeStates;
+import io.refloat.fileservice.folder.FolderLock;
+import io.refloat.localcluster.NodeDisk;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +63,57 @@ class DeadDiskTest {
             it.await(30, RepairScenario::isWhole);
             assertThat(it.files).noneMatch(file -> it.holdersOf(file).contains(name));
           }
+        });
+  }
+
+  enum Vanished {
+    THE_MOUNT,
+    EVERYTHING,
+    EVERY_FILE,
+    EVERY_BUCKET
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDiskThatIsEmptiedUnderABusyNodeIsDeadUntilARestart(Vanished what) {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        6,
+        it -> {
+          it.write(5, 1_000);
+          FileNodeHost node = it.node(it.holdersOf(it.files.getFirst()).getFirst());
+          Path copies = node.files().path().resolve("copies-v1");
+          switch (what) {
+            case THE_MOUNT -> node.files().unmount();
+            case EVERYTHING -> node.files().wipe();
+            case EVERY_FILE -> deleteFilesIn(node.files().path());
+            case EVERY_BUCKET -> new NodeDisk(copies).wipe();
+          }
+          it.write(20, 1_000);
+
+          it.await(25, status -> stateOf(node.name, status).equals(NodeStates.DEAD_DISK));
+          it.await(30, RepairScenario::isWhole);
+          assertThat(it.files).noneMatch(file -> it.holdersOf(file).contains(node.name));
+
+          node.kill();
+          node.start();
+          it.driver.sleep(LIMIT.multipliedBy(2));
+          assertThat(it.status().getFileNodesList()).allMatch(NodeInfo::getAlive);
+        });
+  }
+
+  @Test
+  void aDiskThatHasLostOnlyItsLockIsNot() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          Files.delete(FolderLock.in(it.service.fileNodes.getFirst().files().path()));
+          it.driver.sleep(LIMIT.multipliedBy(2));
+
+          assertThat(it.status().getFileNodesList()).allMatch(NodeInfo::getAlive);
         });
   }
 
@@ -139,6 +195,14 @@ class DeadDiskTest {
 
           assertThat(it.entriesIn(log, it.client.fenceLog(log))).isEqualTo(5);
         });
+  }
+
+  private static void deleteFilesIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
   }
 
   private static String stateOf(String node, CatalogStatus status) {
