@@ -139,7 +139,8 @@ record CopyPlacement(NodeDirectory nodes) {
     Spread spread = spreadOf(holders);
     return spread.copies() >= MIN_COPIES
         && (spread.racks() > 1 || spreadOf(nodes.unretired()).racks() < COPIES)
-        && (spread.zones() > 1 || nodes.topology().zones() < COPIES);
+        && (nodes.topology().zones() < COPIES
+            || !nodes.topology().mayShareAZone(holders.stream().map(FileNodeInfo::rack)));
   }
 
   /**
@@ -170,7 +171,7 @@ record CopyPlacement(NodeDirectory nodes) {
     long inZone =
         racksChosen.stream().filter(it -> nodes.topology().areInOneZone(it, node.rack())).count();
     return new Rank(
-        inZone == racksChosen.size(),
+        nodes.topology().mayShareAZone(Stream.concat(racksChosen.stream(), Stream.of(node.rack()))),
         neighbours == racksChosen.size(),
         isSuspect(node),
         inZone,

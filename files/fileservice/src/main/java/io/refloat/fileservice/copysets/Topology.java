@@ -1,13 +1,17 @@
 package io.refloat.fileservice.copysets;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.refloat.environment.RackNames;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.stream.Stream;
 
 /**
- * Says how far apart racks are. Zones count only while every live node has one, or else the first
- * rack to be given a zone would have to take a copy of everything.
+ * Says how far apart racks are. Zones count while every live node has one, or three zones each have
+ * as many nodes as lack one. If they counted sooner, the first rack to be given a zone would have
+ * to take a copy of everything. Nodes with none are placed as one more zone.
  *
  * @param zones how many count, from 1 to 3
  */
@@ -16,10 +20,19 @@ public record Topology(int zones) {
 
   /** From the racks of all nodes, and of those that are alive. */
   public static Topology of(Stream<String> all, Stream<String> alive) {
-    long named = all.map(RackNames::zoneOf).filter(zone -> !zone.isEmpty()).distinct().count();
-    return alive.map(RackNames::zoneOf).anyMatch(String::isEmpty)
+    long without = alive.map(RackNames::zoneOf).filter(String::isEmpty).count();
+    long large =
+        all
+            .map(RackNames::zoneOf)
+            .filter(zone -> !zone.isEmpty())
+            .collect(groupingBy(zone -> zone, counting()))
+            .values()
+            .stream()
+            .filter(nodes -> nodes >= without)
+            .count();
+    return without > 0 && large < Copysets.SIZE
         ? ONE_ZONE
-        : new Topology(Math.clamp(named, 1, Copysets.SIZE));
+        : new Topology(Math.clamp(large, 1, Copysets.SIZE));
   }
 
   public String zoneOf(String rack) {
@@ -42,6 +55,11 @@ public record Topology(int zones) {
         Math.min(copies, Copysets.SIZE),
         Math.min(racksSeen.size(), Copysets.SIZE),
         Math.min(zonesSeen.size(), zones));
+  }
+
+  /** Whether one zone's loss could take them all. A rack that names no zone may be in any. */
+  public boolean mayShareAZone(Stream<String> racks) {
+    return racks.map(this::zoneOf).filter(zone -> !zone.isEmpty()).distinct().limit(2).count() < 2;
   }
 
   public boolean areInOneZone(String rack, String other) {

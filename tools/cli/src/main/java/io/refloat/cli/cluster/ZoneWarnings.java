@@ -36,7 +36,7 @@ final class ZoneWarnings {
     }
     if (all.contains("")) {
       return List.of(
-          "Some nodes have no zone. Copies are kept apart by zone only once every file node has one");
+          "Some nodes have no zone. Copies are sure to be kept apart by zone only once every file node has one");
     }
     var warnings = new ArrayList<String>();
     CatalogLayout.weakness("zone", zonesOf(racks, Role.CATALOG)).ifPresent(warnings::add);

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog.state;
 
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.RackNames;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.copysets.Topology;
 import io.refloat.protocol.files.Retirement;
@@ -79,11 +80,7 @@ record Retirements(CatalogState state) {
           "that would leave %d live file nodes in %d racks, and the data needs %d in %d: add some first"
               .formatted(left.size(), racksOf(left), Copysets.SIZE, racks));
     }
-    // Members of version 8 count retired nodes too.
-    Topology topology =
-        ClusterVersion.V9.isAfter(VersionCounter.versionIn(state))
-            ? NodeTable.topologyOf(state.nodes().all())
-            : state.nodes().topology();
+    Topology topology = agreedTopology();
     int zones = topology.spreadOf(serving.stream().map(NodeRecord::rack)).zones();
     // Members of version 5 know no zones, and all must apply a command alike.
     if (!ClusterVersion.V6.isAfter(VersionCounter.versionIn(state))
@@ -99,6 +96,21 @@ record Retirements(CatalogState state) {
     return bytes > room
         ? Optional.of("the other disks would be over four fifths full: add file nodes first")
         : Optional.empty();
+  }
+
+  /**
+   * As every member sees it. Those of version 8 count retired nodes too, and released builds count
+   * no zones beside a live node that has none.
+   */
+  private Topology agreedTopology() {
+    boolean countsRetired = ClusterVersion.V9.isAfter(VersionCounter.versionIn(state));
+    List<NodeRecord> counted =
+        state.nodes().all().stream()
+            .filter(it -> countsRetired || it.retirement() != Retirement.RETIRED)
+            .toList();
+    return counted.stream().anyMatch(it -> it.alive() && RackNames.zoneOf(it.rack()).isEmpty())
+        ? Topology.ONE_ZONE
+        : NodeTable.topologyOf(counted);
   }
 
   private List<NodeRecord> named(List<String> names) {

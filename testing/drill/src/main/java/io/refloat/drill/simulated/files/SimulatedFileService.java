@@ -36,9 +36,13 @@ final class SimulatedFileService {
 
   private final List<Address> members;
   private final Timeouts timeouts;
+  private final FileServiceKnobs knobs;
+  private final Path scratch;
 
   SimulatedFileService(Simulation simulation, FileServiceKnobs knobs, Path scratch) {
     this.simulation = simulation;
+    this.knobs = knobs;
+    this.scratch = scratch;
     this.timeouts = knobs.timeouts();
     this.consensus = new ConsensusModel(simulation);
     this.members =
@@ -55,9 +59,15 @@ final class SimulatedFileService {
       consensus.members().add(new CatalogHost(simulation, rack(i, knobs), settings, consensus));
     }
     for (int i = 0; i < knobs.fileNodes(); i++) {
-      String name = "file-node-" + (i + 1);
-      fileNodes.add(new FileNodeHost(simulation, name, rack(i, knobs), scratch, members, knobs));
+      addFileNode(rack(i, knobs));
     }
+  }
+
+  /** It is not started. */
+  FileNodeHost addFileNode(String rack) {
+    String name = "file-node-" + (fileNodes.size() + 1);
+    fileNodes.add(new FileNodeHost(simulation, name, rack, scratch, members, knobs));
+    return fileNodes.getLast();
   }
 
   List<StorageHost> hosts() {

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,12 +9,14 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve file nodes in as many racks, which are dealt out over zones. */
@@ -106,6 +109,72 @@ class ZonesTest {
   }
 
   @Test
+  void oneNodeWithoutAZoneLeavesNoFileInASingleZone() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          addNodeWithoutAZone(it);
+          it.write(300, 100);
+
+          it.await(5, RepairScenario::isWhole);
+          assertThat(it.files)
+              .allMatch(
+                  file -> zonesOf(it, file).stream().filter(not(String::isEmpty)).count() > 1);
+        });
+  }
+
+  /** It may stand in that very zone. */
+  @Test
+  void norDoesItLetOneZoneAcknowledge() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          FileNodeHost odd = addNodeWithoutAZone(it);
+          LogWriter writer = it.startLog(LOG, 5);
+          for (FileNodeHost node : it.service.fileNodes) {
+            if (!firstZone(it).contains(node) && !node.equals(odd)) {
+              node.kill();
+            }
+          }
+          assertThatThrownBy(writer.append(new byte[1])::join)
+              .hasCauseInstanceOf(StorageException.class);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 6", "12, 12"})
+  void besideItLogsGoOnWithoutAZoneAndAreFenced(int racks, int nodes) {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        racks,
+        nodes,
+        it -> {
+          FileNodeHost odd = addNodeWithoutAZone(it);
+          var writers = new LinkedHashMap<StoragePath, LogWriter>();
+          for (int i = 0; i < 12; i++) {
+            var path = new StoragePath("log-" + i);
+            writers.put(path, it.startLog(path, 5));
+          }
+          odd.losePower();
+          for (StorageHost host : firstZone(it)) {
+            host.losePower();
+          }
+
+          writers.values().forEach(writer -> writer.append(new byte[1]).join());
+          it.write(10, 100);
+          assertThat(writers.keySet())
+              .allMatch(log -> it.entriesIn(log, it.client.fenceLog(log)) == 6);
+        });
+  }
+
+  @Test
   void aWholeZoneCannotRetire() {
     RepairScenario.runAtNewest(
         scratch,
@@ -121,6 +190,13 @@ class ZonesTest {
           assertThatThrownBy(() -> it.service.catalog.retire(names, false, RepairScenario.WAIT))
               .hasMessageContaining("in 3 zones");
         });
+  }
+
+  private static FileNodeHost addNodeWithoutAZone(RepairScenario it) throws InterruptedException {
+    FileNodeHost node = it.service.addFileNode("rack-1");
+    node.start();
+    it.driver.sleep(RepairScenario.WAIT);
+    return node;
   }
 
   private static List<StorageHost> firstZone(RepairScenario it) {

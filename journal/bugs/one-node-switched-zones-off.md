@@ -1,0 +1,17 @@
+# One file node without a zone switched zones off
+
+Id: RD43. Status: fixed.
+
+Found by: an independent test of the operator's work at `67bf8071`, as a lead from reading. A test then showed it.
+
+**How it showed.** A thirteenth node joined twelve in three zones, and had no `--zone`. A log then acknowledged writes from a single zone. Only `status` warned. Of 300 new files none lay in one zone, since the copysets were still spread.
+
+**Cause.** Zones counted only while every live node had one, so that the first rack to be given a zone would not get a copy of everything.
+
+**Fix.** They also count once three zones each have as many nodes as lack one. Those are placed as one more zone, but never make the second zone that an acknowledgement needs, since they may stand in the first.
+
+**Tests.** `ZonesTest.norDoesItLetOneZoneAcknowledge` was seen to fail. Two more cases guard placement and the loss of a zone beside such a node.
+
+**Cost.** A cluster that is being given zones begins to move copies before its last rack has one.
+
+**What is unchanged.** With more nodes that lack a zone, or under three zones, a cluster looks like one that is being given zones, and `status` warns. Beside a node without a zone, a retirement is not refused for the sake of zones, since members of every build must apply that command alike.
