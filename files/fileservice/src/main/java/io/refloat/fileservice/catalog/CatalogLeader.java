@@ -49,7 +49,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CatalogLeader implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(CatalogLeader.class);
-  private static final Duration ERA = Duration.ofMinutes(5);
 
   /** A new catalog's era is drawn from below this, which leaves ten thousand years above. */
   private static final int FIRST_ERAS = 1 << 30;
@@ -74,6 +73,7 @@ final class CatalogLeader implements AutoCloseable {
   CatalogLeader(
       CatalogLeadership leadership,
       CatalogSettings settings,
+      EraTimer eras,
       Network network,
       Environment environment) {
     this.leadership = leadership;
@@ -111,7 +111,7 @@ final class CatalogLeader implements AutoCloseable {
             environment);
     this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
     bindOnceBegun();
-    environment.start("catalog-leader", this::tickUntilClosed);
+    environment.start("catalog-leader", () -> tickUntilClosed(eras));
   }
 
   boolean isReady() {
@@ -292,13 +292,11 @@ final class CatalogLeader implements AutoCloseable {
                 (failure == null ? described.setAlive(true).setRack(rack) : described).build());
   }
 
-  private void tickUntilClosed() {
+  private void tickUntilClosed(EraTimer eras) {
     try {
-      long eraNanos = environment.nanos();
       for (long ticks = 1; !closed; ticks++) {
         int era = leadership.state().namespace().era();
-        if (era == 0 || environment.since(eraNanos).compareTo(ERA) >= 0) {
-          eraNanos = environment.nanos();
+        if (era == 0 || eras.takeIfDue(era)) {
           int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
           var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
           leadership.submit(Command.newBuilder().setBeginEra(begin)).thenRun(this::bindOnceBegun);

@@ -56,6 +56,7 @@ public final class CatalogService {
   private final Network network;
   private final Environment environment;
   private final LongPolls untilLeading;
+  private final EraTimer eras;
   private volatile @Nullable CatalogLeader current;
 
   public CatalogService(
@@ -64,12 +65,13 @@ public final class CatalogService {
     this.settings = settings;
     this.network = network;
     this.environment = environment;
+    this.eras = new EraTimer(environment);
     this.untilLeading = new LongPolls(environment);
   }
 
   /** Does a leader's work, and serves clients, until the result is closed. */
   public Duties lead(CatalogLeadership leadership) {
-    var leader = new CatalogLeader(leadership, settings, network, environment);
+    var leader = new CatalogLeader(leadership, settings, eras, network, environment);
     current = leader;
     untilLeading.release();
     return () -> {

@@ -2,12 +2,16 @@ package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.StoragePath;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,6 +20,25 @@ class SlowFileTest {
   private static final int MINUTES = 75;
 
   @TempDir Path scratch;
+
+  @Test
+  void aFileThatIsNeverFinishedIsDeletedAfterItsHourThoughLeadersKeepChanging() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          FileWriter writer = it.service.connect().createFile(new StoragePath("unfinished"));
+          writer.write(ByteBuffer.allocate(20 * PIECE_BYTES));
+          it.driver.sleep(RepairScenario.SECOND);
+          it.service.clients.getLast().kill();
+
+          changeLeadersFor(it, 56);
+          assertThat(copiesIn(it.folder)).isEqualTo(3);
+          changeLeadersFor(it, 100);
+          assertThat(copiesIn(it.folder)).isZero();
+        });
+  }
 
   @Test
   void aFileMayTakeLongerToWriteThanAnIdLasts() {
@@ -39,5 +62,21 @@ class SlowFileTest {
           assertThat(it.client.openFile(path).read(0, content.length))
               .isEqualTo(ByteBuffer.wrap(content));
         });
+  }
+
+  private static void changeLeadersFor(RepairScenario it, int minutes) throws InterruptedException {
+    for (int passed = 0; passed < minutes; passed += 4) {
+      CatalogHost leader = it.service.consensus.leader().orElseThrow();
+      it.service.simulation.links().isolate(leader.name);
+      it.driver.sleep(Duration.ofSeconds(5));
+      it.service.simulation.links().reconnect(leader.name);
+      it.driver.sleep(Duration.ofSeconds(235));
+    }
+  }
+
+  private static long copiesIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(it -> SegmentId.parse(it.getFileName().toString()).isPresent()).count();
+    }
   }
 }
