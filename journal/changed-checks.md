@@ -493,3 +493,7 @@ Somebody who wrote none of them read the changes up to `3c768446`, and the last 
 ## A fence by values (BG1)
 
 `RetriedRowsTest.aRetriedPutKeepsOutNoPutOfAnotherValue` went with the unsafe rule that it demanded, which no release had. `aRetryKeepsOutAChangeOfWhichItRepeatsAPart` replaces it, and `HeldUpWriteTest` has the starved writer. The author of the old test agrees.
+
+## Giving up the end of a log (RD42)
+
+`SharedStorage.acceptLoss` was split in two. The case of `OldDisksTest` that gives up a log which was cut short now calls the second half, `acceptCutOff`. Its faults and assertions are the same.

@@ -123,9 +123,14 @@ public interface SharedStorage extends AutoCloseable {
    * parts of those paths and are no longer waited for just now. Salvage passes over no other node:
    * it fails until that one answers, or a later call gives it up too. Nor does it take such a part
    * of a log for whole if it leaves the list: it fails until that can be read, or is listed again.
-   * Logs that were {@linkplain LostData#cutOff cut short} leave the list.
    */
   default void acceptLoss(Set<StoragePath> paths) {}
+
+  /**
+   * Those of the paths that were {@linkplain LostData#cutOff cut short} leave the list of losses,
+   * and the copies that have more of them may be deleted.
+   */
+  default void acceptCutOff(Set<StoragePath> paths) {}
 
   /**
    * The nodes that are no longer waited for. Whoever salvages asks first, and begins again if one

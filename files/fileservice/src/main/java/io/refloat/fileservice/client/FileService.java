@@ -232,17 +232,26 @@ public final class FileService implements SharedStorage {
 
   @Override
   public void acceptLoss(Set<StoragePath> paths) {
+    List<ListLostReply.Name> lost = lostAmong(paths);
+    new GivenUpNodes(names).record(lost, nodes);
+    new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
+  }
+
+  @Override
+  public void acceptCutOff(Set<StoragePath> paths) {
+    lostAmong(paths).stream()
+        .filter(it -> it.getCutOffCount() > 0)
+        .forEach(it -> names.acceptCutOff(it.getPath()));
+  }
+
+  private List<ListLostReply.Name> lostAmong(Set<StoragePath> paths) {
     var lost = new ArrayList<ListLostReply.Name>();
     List<ListLostReply.Name> page = names.listLost("", LOST_PAGE);
     while (!page.isEmpty()) {
       page.stream().filter(it -> paths.contains(new StoragePath(it.getPath()))).forEach(lost::add);
       page = names.listLost(page.getLast().getPath(), LOST_PAGE);
     }
-    new GivenUpNodes(names).record(lost, nodes);
-    new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
-    lost.stream()
-        .filter(it -> it.getCutOffCount() > 0)
-        .forEach(it -> names.acceptCutOff(it.getPath()));
+    return lost;
   }
 
   @Override

@@ -83,6 +83,10 @@ public final class CheckService {
     term.engine().post(new SourceCheck(losses, order)::run);
   }
 
+  public void accept(Effect.AcceptMissingEnds order) {
+    term.engine().post(new LossAcceptance(losses, order)::run);
+  }
+
   /** Those of the paths that are lost just now, which an operator is giving up. */
   CompletableFuture<List<Loss>> acceptLossesAmong(List<String> paths) {
     return inBackground(() -> losses.acceptAmong(Set.copyOf(paths)));

@@ -2,7 +2,6 @@ package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.recovery.LossClaims;
-import io.refloat.coordinator.recovery.ReceiptChecker;
 import io.refloat.coordinator.state.CheckpointRef;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.FencedWalState;
@@ -67,7 +66,9 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     return findingsIn(image(), lost, unlisted, this::lacksLastSpan);
   }
 
-  /** Those of the paths that are lost, once storage has recorded what is given up with them. */
+  /**
+   * Those of the paths that are lost, once storage has recorded which of their nodes are silent.
+   */
   List<Loss> acceptAmong(Set<String> paths) {
     var losses = new ArrayList<>(among(paths));
     var salvaged = new HashSet<StoragePath>();
@@ -79,19 +80,18 @@ record LossSurvey(Term term, Predicate<IncarnationId> isBeingGivenUp, LossClaims
     }
     term.storage().acceptLoss(salvaged);
     for (String path : new TreeSet<>(paths)) {
-      if (claims.remove(path)) {
+      if (claims.contains(path)) {
         losses.add(new Loss(Loss.Kind.LOG, path, IncarnationId.NONE));
       }
     }
-    return term.engine()
-        .transact(
-            transaction -> {
-              losses.stream()
-                  .filter(it -> it.kind() == Loss.Kind.LOG)
-                  .forEach(it -> ReceiptChecker.accept(transaction, it.path()));
-              return losses;
-            })
-        .join();
+    return losses;
+  }
+
+  /** Some of the paths may be claims, whose names storage would not take. */
+  void acceptCutOffAmong(Set<String> paths) {
+    Stream<StoragePath> lost = listLost().stream().map(LostData::path);
+    term.storage()
+        .acceptCutOff(lost.filter(it -> paths.contains(it.name())).collect(Collectors.toSet()));
   }
 
   private List<Loss> among(Set<String> paths) {

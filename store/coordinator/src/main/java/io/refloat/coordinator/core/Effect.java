@@ -17,6 +17,9 @@ public sealed interface Effect {
   record SalvageLog(IncarnationId server, long operation, boolean tailGivenUp, List<Long> lostRuns)
       implements Effect {}
 
+  /** Gives up what copies, clients or servers miss of these logs, and answers the operation. */
+  record AcceptMissingEnds(ProcedureId operation, List<String> paths) implements Effect {}
+
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
   record SpreadSchema(TableId table, long version) implements Effect {}
 

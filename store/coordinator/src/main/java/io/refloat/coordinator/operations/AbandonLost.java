@@ -58,6 +58,10 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
 
   /** A log may also have the edits of lost runs. One that was not named must get a true fence. */
   private Next salvageLogs(Step<ClusterState, ClusterChange, Effect> step) {
+    List<String> logs = ofKind(losses, Loss.Kind.LOG).map(Loss::path).toList();
+    if (!logs.isEmpty() && !step.isAnswered()) {
+      return step.send(new Effect.AcceptMissingEnds(step.id(), logs)).waitFor(step.id());
+    }
     ClusterState state = step.state();
     long operation = step.id().value();
     var awaited = new ArrayList<IncarnationId>();

@@ -22,9 +22,12 @@ public final class LossClaims {
         && pathsByReporter.put(reporter, path);
   }
 
-  /** Returns whether anybody had claimed it. */
-  public synchronized boolean remove(String path) {
-    return pathsByReporter.values().removeIf(path::equals);
+  public synchronized boolean contains(String path) {
+    return pathsByReporter.containsValue(path);
+  }
+
+  public synchronized void remove(String path) {
+    pathsByReporter.values().removeIf(path::equals);
   }
 
   public synchronized List<LossClaim> all() {

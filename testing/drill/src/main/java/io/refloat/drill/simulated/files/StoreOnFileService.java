@@ -37,7 +37,7 @@ public final class StoreOnFileService implements Closeable {
   /** So small that the caches fill within days, and then stop growing. */
   private static final long HEAP_BYTES = 4 << 20;
 
-  private static final List<Address> COORDINATORS =
+  static final List<Address> COORDINATORS =
       COORDINATOR_RACKS.stream().map(name -> new Address(name, PORT)).toList();
 
   private final Simulation simulation;

@@ -18,6 +18,7 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -227,6 +228,23 @@ class AbandonDamagedLogTest {
 
           assertThat(read(it.table)).isEmpty();
           assertThat(it.admin.losses(true).getFirstList()).isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "RD42", failsWith = "the rows that the last node had")
+  void anotherOrderThatIsRolledBackDoesNot() {
+    lastNodeGoesAwayAfterTheOrder(
+        false,
+        it -> {
+          RolledBackOrderTest.orderTooLate(it.store, it.admin, it.file.name());
+          it.store.files().simulation.driver().sleep(WAIT);
+          it.last.start();
+          it.store.files().simulation.driver().sleep(WAIT);
+
+          assertThat(read(it.table).keySet())
+              .as("the rows that the last node had")
+              .hasSizeBetween(82, 99);
         });
   }
 

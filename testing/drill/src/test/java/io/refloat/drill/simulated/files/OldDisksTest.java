@@ -233,7 +233,7 @@ class OldDisksTest {
           it.restartLeader();
           assertThat(it.client.listLost("", 9)).containsExactly(cutOff(5, 6));
 
-          it.client.acceptLoss(Set.of(LOG));
+          it.client.acceptCutOff(Set.of(LOG));
           it.assertNothingLostFor(SECOND.multipliedBy(3));
         });
   }

@@ -122,6 +122,25 @@ class StoreOnOldDisksTest {
   }
 
   @Test
+  void anOrderToGiveItUpThatIsRolledBackDoesNotSilenceThatClient() {
+    withATable(
+        1,
+        (_, store, client) -> {
+          saveDisks(store);
+          client.admin().run(OperationRequest.truncateTable("t"));
+          cutPowerAndRollDisksBack(store);
+          assertThatThrownBy(() -> client.table("t").get("old"))
+              .hasMessageContaining("the cluster has lost an operation");
+          String lost = client.admin().losses(false).getFirst(0).getPath();
+
+          RolledBackOrderTest.orderTooLate(
+              store, store.connect(ClientOptions.DEFAULT).admin(), lost);
+
+          assertThat(client.admin().losses(false).getTotal()).isOne();
+        });
+  }
+
+  @Test
   void awaitingALostOperationDoesNotGiveTheOutcomeOfAnotherWithItsId() {
     withATable(
         1,
