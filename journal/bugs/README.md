@@ -474,6 +474,11 @@ These have the most to teach:
 | RD22 | [A renewal that no peer would accept was taken up](renewal-lacked-the-nodes-name.md) | fixed |
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
 | RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |
+| RD41 | [A disk that was emptied under a busy node passed its probe](emptied-disk-passed-its-probe.md) | fixed |
+| RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
+| RD43 | [One file node without a zone switched zones off](one-node-switched-zones-off.md) | fixed |
+| RD44 | [Frequent elections kept unfinished files' copies for ever](elections-kept-unfinished-files.md) | fixed |
+| RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |

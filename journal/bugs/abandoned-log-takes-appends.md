@@ -27,6 +27,8 @@ A milder lease (`WriterLease`): after 30 s without the catalog, a log takes appe
 
 If the catalog is away for over 30 s, and file nodes in two racks fail meanwhile, every log stops until the catalog or one of those racks is back. With fewer than three racks, any two nodes are enough. While the catalog is away, each client of the file service pings every file node every 5 s.
 
+That breaks no promise, since service is promised only with a majority of the catalog, and the fault model names the case. `LapsedLeaseTest` shows the stop, and that the catalog's return alone ends it within 60 s, with nothing lost.
+
 ## What is left
 
 A cut that leaves too few file nodes outside, to which an operator then adds new ones. The first test has that cut, and is expected to fail. Inside, it is just a dead catalog and a dead rack, which a server must outlast. The lease also grows with the timeouts, and is too long if they are doubled, or if `repair set --wait` is set below it.

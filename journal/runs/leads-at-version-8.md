@@ -82,9 +82,9 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | Entries are committed on a cut-off follower alone | [Fixed](../bugs/replaced-machine-came-back.md). It took two processes under one name. A member that had diverged before is not looked for |
 | `scan` prints a key that no command takes | [Fixed](../bugs/empty-variable-or-locale-deleted-the-wrong-thing.md) |
 | `increment` on a full output hides that it counted | [Fixed](../bugs/three-failures-were-told-wrongly.md) |
-| One file node without a zone switches zones off | Untried. The manual asks for a zone on every node |
+| One file node without a zone switches zones off | [Fixed](../bugs/one-node-switched-zones-off.md) |
 | Files are unreadable with no page while repair waits | [Fixed](../bugs/alerts-missed-outages-and-losses.md) |
-| `lost abandon` records its order before its operation exists | Untried |
+| `lost abandon` records its order before its operation exists | [Fixed in part](../bugs/rolled-back-order-gave-data-up.md) |
 | TLS, systemd and the console's buttons | Untried |
 
 ## Procedures
@@ -140,9 +140,9 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | A far sealer's ping always times out | [Fixed](../bugs/slow-storage-was-taken-for-dead.md) |
 | A copy with a read error gives no answer | [Open](../bugs/unreadable-copy-gave-no-answer.md) |
 | A slow catalog hides a hung disk | [Fixed](../bugs/slow-heartbeats-hid-a-hung-disk.md) |
-| Frequent elections keep unfinished files' copies for ever | Untried |
-| A disk that is emptied under a node passes its probe | Untried |
-| A cluster of one or two racks cannot move to as many new ones | Untried |
+| Frequent elections keep unfinished files' copies for ever | [Fixed](../bugs/elections-kept-unfinished-files.md) |
+| A disk that is emptied under a node passes its probe | [Fixed](../bugs/emptied-disk-passed-its-probe.md) |
+| A cluster of one or two racks cannot move to as many new ones | [Open](../bugs/two-racks-cannot-give-way.md) |
 
 ## Slow and starved machines
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CommitFileRequest;
 import io.refloat.protocol.files.Log;
@@ -174,6 +175,40 @@ class RetirementTest {
 
           assertThatCode(() -> it.service.catalog.retire(leaving, false, WAIT))
               .doesNotThrowAnyException();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "RD45", failsWith = "add some first")
+  void twoRacksCanGiveWayToTwoNewOnes() {
+    assertTwoRacksGiveWayTo(List.of("new-1", "new-2"));
+  }
+
+  @Test
+  void theyCanIfTheNewOnesTakeTheirNames() {
+    assertTwoRacksGiveWayTo(List.of("rack-1", "rack-2"));
+  }
+
+  private void assertTwoRacksGiveWayTo(List<String> racks) {
+    RepairScenario.runAtNewest(
+        scratch,
+        2,
+        4,
+        it -> {
+          it.write(20, 100);
+          List<FileNodeHost> old = List.copyOf(it.service.fileNodes);
+          for (int i = 0; i < old.size(); i++) {
+            it.service.addFileNode(racks.get(i % 2)).start();
+          }
+          it.service.awaitRepair(List.of());
+
+          List<String> names = old.stream().map(node -> node.name).toList();
+          assertThatCode(() -> it.service.catalog.retire(names, false, WAIT))
+              .doesNotThrowAnyException();
+          for (FileNodeHost node : old) {
+            it.service.awaitRetired(node);
+            node.kill();
+          }
         });
   }
 
