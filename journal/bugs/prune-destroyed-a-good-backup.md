@@ -19,9 +19,27 @@ A lead was cured with them. A late header beside a complete namesake made `prune
 A tombstone for each deleted backup is the plainest positive evidence, but older builds left none, so their leftovers could never be pruned. A record beside the files would vanish together with them when a mount goes,
 but would break scripts that count the files. A marker inside `backups/` is absent from older places.
 
-**What is left.** A place with neither `If-None-Match` nor hard links gets only a look before the write, so BK6's window remains there. To refuse such places would break backups that work today.
+**What that left.** A place with neither `If-None-Match` nor hard links gets only a look before the write, so BK6's window remains there. To refuse such places would break backups that work today.
 A backup from before version 9 has no entry in the index, so it is unprotected while both its header and its manifest are missing.
 
 **Tests.** `RepositoryContract`, from `aManifestThatWasHeldUp…` to `aLateHeaderBeside…`, and `FolderRepositoryTest`, from `aFolderThatIsAway…` to `aLinkedFolder…`. All failed without the fix.
 
 **Cost.** One more small object for each backup, and a second listing wherever there was one. The `delete` of an older build leaves the entry, which is then listed as damaged.
+
+## Narrowing what was left
+
+**BK6 in a folder without hard links** is fixed. A writer makes its draft, deletes every other draft for that name, looks for the name, and only then renames its own. So a rival has either renamed before that look, or has nothing left to rename. Two that race may both have to try again.
+
+**BK6 on an S3 server without conditions** is open, since a `PUT` that is on its way cannot be taken back.
+
+| weighed on paper | why not |
+|---|---|
+| Store manifests by multipart upload, and abort the rivals' | It needs a permission to list uploads, which places that work today may lack. A server that ignores the condition does not say so, so all would need it |
+| Have the late writer check its files again afterwards | It has by then replaced the only copy of the good manifest |
+| Have each writer first store its list of files under a key of its own, which prunes spare | That would cure it, but is a new stored format |
+
+**PC7.** A backup that begins at version 9 or later now enters the place's older backups in the index. It looks at each manifest again afterwards, so that one which was deleted meanwhile leaves no entry.
+The cost is that [OT10](index-and-folders-disagreed.md) now applies to those too, which is a refusal and no loss. A prune enters nothing, since the place may still belong to older builds alone.
+Until then, a backup without its two records is byte for byte what an older build's deletion leaves, so PC7 stays open for such places.
+
+**Tests.** `ExclusiveNamingTest` and `RepositoryContract.soDoesOneFromBeforeVersion9OnceANewerOneIsMadeThere` were seen to fail without the fixes. `norDoesItOnAServerThatIgnoresTheConditionOfAWrite` and `andEvenBeforeThat` are expected failures.

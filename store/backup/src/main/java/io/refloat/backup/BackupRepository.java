@@ -120,7 +120,8 @@ public final class BackupRepository implements Closeable {
     requireNoRival(id, attemptsAt(id.name()));
     objects.writeMessage(id.headerKey(), header);
     if (header.getClusterVersion() >= ClusterVersion.V9.number()) {
-      objects.writeMessage(id.indexKey(), BackupHeader.getDefaultInstance());
+      index(id);
+      indexOlderBackups();
     }
     List<BackupId> listed = attemptsAt(id.name());
     requireNoRival(id, listed);
@@ -228,6 +229,23 @@ public final class BackupRepository implements Closeable {
       return new Entry(id, finished ? State.COMPLETE : State.UNFINISHED, header(id));
     } catch (BackupException _) {
       return new Entry(id, State.DAMAGED, BackupHeader.getDefaultInstance());
+    }
+  }
+
+  private void index(BackupId id) throws IOException {
+    objects.writeMessage(id.indexKey(), BackupHeader.getDefaultInstance());
+  }
+
+  /** One from before version 9 then keeps its files too while its other records are mislaid. */
+  private void indexOlderBackups() throws IOException {
+    Set<String> keys = records();
+    for (BackupId id : attemptsAmong(keys)) {
+      if (keys.contains(id.manifestKey()) && !keys.contains(id.indexKey())) {
+        index(id);
+        if (!isFinished(id)) {
+          store.delete(id.indexKey()); // its deletion may have ended before the entry came
+        }
+      }
     }
   }
 

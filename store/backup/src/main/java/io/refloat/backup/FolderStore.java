@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 
 /** Objects as files. A draft that a crash has left is listed, so that it can be deleted. */
 record FolderStore(Path root) implements ObjectStore {
@@ -36,7 +34,7 @@ record FolderStore(Path root) implements ObjectStore {
   public Upload create(String key) throws IOException {
     Path target = root.resolve(key);
     createFolder(folderOf(target));
-    Path draft = root.resolve(key + "." + UUID.randomUUID() + ".draft");
+    Path draft = ExclusiveNaming.newDraftFor(target);
     return new Draft(draft, FileChannel.open(draft, CREATE_NEW, WRITE), target, root);
   }
 
@@ -140,14 +138,7 @@ record FolderStore(Path root) implements ObjectStore {
     @Override
     public void commitIfAbsent() throws IOException {
       channel.force(true);
-      try {
-        Files.createLink(target, draft);
-      } catch (FileSystemException | UnsupportedOperationException _) {
-        // It exists, or this file system has no hard links.
-        if (!Files.exists(target)) {
-          Files.move(draft, target);
-        }
-      }
+      new ExclusiveNaming().nameIfAbsent(draft, target);
       syncFolders();
     }
 

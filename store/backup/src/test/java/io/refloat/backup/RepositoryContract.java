@@ -3,6 +3,7 @@ package io.refloat.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.backup.BackupRepository.Entry;
@@ -324,6 +325,39 @@ public abstract class RepositoryContract {
   @Test
   public final void aManifestThatWasHeldUpDoesNotReplaceTheOneThatCompletedTheBackup()
       throws IOException {
+    holdUpAManifest(UnaryOperator.identity());
+  }
+
+  @Test
+  @KnownBug(id = "BK6", failsWith = "is missing, so the backup is damaged")
+  public final void norDoesItOnAServerThatIgnoresTheConditionOfAWrite() throws IOException {
+    holdUpAManifest(Unconditional::new);
+  }
+
+  private record Unconditional(ObjectStore.Upload upload) implements ObjectStore.Upload {
+    @Override
+    public void write(byte[] bytes, int from, int length) throws IOException {
+      upload.write(bytes, from, length);
+    }
+
+    @Override
+    public void commit() throws IOException {
+      upload.commit();
+    }
+
+    @Override
+    public void commitIfAbsent() throws IOException {
+      upload.commit();
+    }
+
+    @Override
+    public void close() throws IOException {
+      upload.close();
+    }
+  }
+
+  private void holdUpAManifest(UnaryOperator<ObjectStore.Upload> asThePlaceTakesIt)
+      throws IOException {
     BackupFile shared = fileOf(backUp("monday", stored("sorted/1/1", 100)), 0);
     BackupId id = begin("tuesday");
     BackupManifest late = copy(id, shared);
@@ -334,7 +368,7 @@ public abstract class RepositoryContract {
             repository.delete("monday");
             repository.finish(id, copy(id, shared.toBuilder().clearKey().build()));
             assertThat(repository.prune()).isEqualTo(1);
-            return super.create(key);
+            return asThePlaceTakesIt.apply(super.create(key));
           }
         };
 
@@ -368,6 +402,55 @@ public abstract class RepositoryContract {
 
     repository.delete("monday");
     assertThat(repository.prune()).isEqualTo(1);
+  }
+
+  @Test
+  public final void soDoesOneFromBeforeVersion9OnceANewerOneIsMadeThere() throws IOException {
+    version = 8;
+    BackupId old = backUp("monday", stored("sorted/1/1", 100));
+    version = 9;
+    backUp("tuesday", stored("sorted/1/2", 100));
+
+    assertKeepsItsFileWithoutHeaderAndManifest(old);
+  }
+
+  @Test
+  @KnownBug(id = "PC7", failsWith = "[the files after a prune]")
+  public final void andEvenBeforeThat() throws IOException {
+    version = 8;
+    assertKeepsItsFileWithoutHeaderAndManifest(backUp("monday", stored("sorted/1/1", 100)));
+  }
+
+  private void assertKeepsItsFileWithoutHeaderAndManifest(BackupId id) throws IOException {
+    String file = fileOf(id, 0).getKey();
+    repository.objects().store().delete(id.headerKey());
+    repository.objects().store().delete(id.manifestKey());
+
+    Throwable refusal = catchThrowable(repository::prune);
+
+    assertThat(storedFiles()).as("the files after a prune").contains(file);
+    assertThat(refusal).hasMessageContaining(id.name());
+  }
+
+  @Test
+  public final void anOldBackupThatIsDeletedAsItGetsItsEntryStaysDeleted() throws IOException {
+    version = 8;
+    BackupId old = backUp("monday", stored("sorted/1/1", 100));
+    var heldUp =
+        new ForwardingStore(repository.objects().store()) {
+          @Override
+          public Upload create(String key) throws IOException {
+            if (key.equals(old.indexKey())) {
+              repository.delete("monday");
+            }
+            return super.create(key);
+          }
+        };
+    var next = new BackupId("tuesday", "f".repeat(32));
+
+    new BackupRepository(heldUp).begin(next, HEADER);
+
+    assertThat(repository.list()).extracting(Entry::id).containsExactly(next);
   }
 
   @Test
