@@ -13,8 +13,12 @@ The array stays open, and an export's parts stay in `_temporary` until all are w
 
 **Option.** A first and a last line with a count would also notice lines that another program drops, but would break every program that reads the three fields of today.
 
-**What is left.** A scan that is killed before it has printed anything looks like an empty table. One that is killed while it is blocked on a full pipe can, by chance, be cut just after a newline.
+**A killed scan** still looked like an empty table until it had filled its buffer of 64 KiB, so the first cell is now flushed. And a full pipe could cut a large write just after a newline.
+Output is now written in pieces of at most 4 KiB, which a pipe takes whole or not at all, and none is split after a newline. That takes 16 times as many system calls.
 
-**Tests.** `StoreCommandsTest.whatAFailedScanHasPrinted…` and `aFailedExportLeavesNoPart…` failed without the fix.
+**What is left.** A scan that is killed before its first row has printed nothing, just like that of an empty table. It may not have run at all, so only `import` could help, by refusing empty input. That would break the copying of empty tables.
+A file or socket takes no write whole, so a kill amid one can still end it just after a newline.
+
+**Tests.** `StoreCommandsTest.whatAFailedScanHasPrinted…` and `aFailedExportLeavesNoPart…` failed without the fix, as did `ExportProcessTest.aScanThatIsKilledAtAFullPipe…` and `soDoesOneThatIsKilled…`. `whatAScanLeavesThatIsKilledBeforeItsFirstRow…` is an expected failure.
 
 **Cost.** The output of a failed `scan --json` is no JSON value.

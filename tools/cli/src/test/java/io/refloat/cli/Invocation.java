@@ -25,6 +25,11 @@ public record Invocation(int exitCode, String out, String err) {
     return capture(Main::commands, meanwhile, arguments);
   }
 
+  /** The same, for a test that looks at how the output is written. */
+  public static void printingTo(PrintStream out, String... arguments) {
+    Main.commands(new Output(out, System.err, false)).execute(arguments);
+  }
+
   /** The same for a command that is no part of refloat. */
   public static Invocation of(Object rootCommand, String... arguments) {
     return capture(output -> new Commands(rootCommand, List.of(), output), () -> {}, arguments);

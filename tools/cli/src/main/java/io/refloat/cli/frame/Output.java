@@ -38,7 +38,9 @@ public final class Output {
 
   /** This process's own streams. The launcher says whether standard error is a terminal. */
   public static Output standard() {
-    var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+    var out =
+        new BufferedOutputStream(
+            new MidLineWrites(new FileOutputStream(FileDescriptor.out)), 1 << 16);
     return new Output(
         new PrintStream(out, false, UTF_8), System.err, Boolean.getBoolean("refloat.terminal"));
   }

@@ -1,17 +1,27 @@
 package io.refloat.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +74,82 @@ class ExportProcessTest {
     run(script);
 
     assertThat(succeed("table list --json")).contains("bare").doesNotContain("stand_in");
+  }
+
+  /** The first line makes every page of the pipe that a large write fills end with a newline. */
+  @Test
+  void aScanThatIsKilledAtAFullPipeLeavesAnUnfinishedLine() throws Exception {
+    succeed("table create t --family f");
+    try (var client = connect()) {
+      client
+          .table("t")
+          .writeAll(
+              IntStream.range(0, 2_000)
+                  .mapToObj(
+                      i ->
+                          RowChange.of("%05d".formatted(i))
+                              .put("f", "q", "v".repeat(i == 1 ? 244 : 245)))
+                  .toList());
+    }
+    Process scan = startScan();
+    InputStream pipe = scan.getInputStream();
+    await().atMost(PATIENCE).during(Duration.ofSeconds(1)).until(() -> pipe.available() > 30_000);
+
+    assertThat(leftByKilling(scan)).doesNotEndWith("\n");
+  }
+
+  @Test
+  void soDoesOneThatIsKilledWhileItsFirstRowsWouldFitItsBuffer() {
+    succeed("table create t --family f");
+    succeed("put t row f:q v");
+
+    assertThat(flushesOfAScan()).first().isEqualTo("row\tf:q\tv");
+  }
+
+  private List<String> flushesOfAScan() {
+    var flushes = new ArrayList<String>();
+    var out =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() {
+            flushes.add(toString(UTF_8));
+          }
+        };
+    Invocation.printingTo(new PrintStream(out, false, UTF_8), words("scan t --tsv"));
+    return flushes;
+  }
+
+  @Test
+  @KnownBug(id = "OP7", failsWith = "[the exit code of the import]")
+  void whatAScanLeavesThatIsKilledBeforeItsFirstRowIsNotImported() throws Exception {
+    succeed("table create t --family f");
+    succeed("put t row f:q v");
+    String left = leftByKilling(startScan());
+
+    Process load = ChildJvm.start(scratch.resolve("log"), Main.class, words("import t"));
+    try (var input = load.outputWriter(UTF_8)) {
+      input.write(left);
+    }
+
+    assertThat(load.waitFor()).as("the exit code of the import").isNotZero();
+  }
+
+  private RefloatClient connect() throws IOException {
+    return RefloatClient.connect(
+        LocalCluster.open(folder).layout().coordinators(), ClientOptions.DEFAULT);
+  }
+
+  private Process startScan() throws IOException {
+    return new ProcessBuilder(ChildJvm.command(Main.class, words("scan t --tsv")))
+        .redirectError(scratch.resolve("errors").toFile())
+        .start();
+  }
+
+  /** By its handle, since the process itself would close the pipe too. */
+  private static String leftByKilling(Process scan) throws IOException, InterruptedException {
+    scan.toHandle().destroyForcibly();
+    assertThat(scan.waitFor()).isNotZero();
+    return new String(scan.getInputStream().readAllBytes(), UTF_8);
   }
 
   private void run(List<String> command) throws Exception {
