@@ -1,3 +1,5 @@
+import static io.refloat.client.OperationRequest.createTable;
+import static io.refloat.client.OperationRequest.dropTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.refloat.client.BulkLoad;
@@ -79,8 +81,8 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
   }
 
   private void copy(List<Family> families, List<ByteString> splits) {
-    if (refloat.admin().tables().stream().anyMatch(it -> it.name().equals(target))) {
-      ranges(splits).parallelStream().forEach(this::fillIn);
+    if (exists(target)) {
+      copyLive(splits);
       return;
     }
     refloat.admin().run(OperationRequest.createTable(target, families, splits, Granularity.MILLIS));
@@ -88,6 +90,28 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
       load.commit(
           ranges(splits).parallelStream().flatMap(it -> stage(it, load.id()).stream()).toList());
     }
+  }
+
+  private boolean exists(String table) {
+    return refloat.admin().tables().stream().anyMatch(it -> it.name().equals(table));
+  }
+
+  private void copyLive(List<ByteString> splits) {
+    String notes = notesTable();
+    if (!exists(notes)) {
+      List<Family> families =
+          refloat.admin().table(target).families().stream()
+              .map(it -> new Family(it.name(), Integer.MAX_VALUE, Duration.ZERO))
+              .toList();
+      refloat.admin().run(createTable(notes, families, splits));
+    }
+    ranges(splits).parallelStream().forEach(this::fillIn);
+    refloat.admin().run(dropTable(notes).purging());
+  }
+
+  /** Has the versions that a live copy may have put, and has yet to look for in HBase again. */
+  private String notesTable() {
+    return "from-hbase-" + refloat.admin().table(target).id();
   }
 
   /** On a large table, this is the task to give to Spark or MapReduce. */
@@ -104,6 +128,9 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
    */
   private void fillIn(Scan range) {
     Table table = refloat.table(target).pinned();
+    Table notes = refloat.table(notesTable()).pinned();
+    copyNoted(table, notes, leftByAnEarlierCopy(notes, range));
+
     var batch = new ArrayList<Version>();
     var bytes = new AtomicLong();
     readHBase(
@@ -112,37 +139,52 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
           batch.add(new Version(row, cell));
           int size = 256 + row.size() + 2 * cell.qualifier().size() + cell.value().size();
           if (bytes.addAndGet(size) > BYTES_IN_FLIGHT) {
-            copyBatch(table, batch);
+            copyBatch(table, notes, batch);
             batch.clear();
             bytes.set(0);
           }
         });
-    copyBatch(table, batch);
+    copyBatch(table, notes, batch);
   }
 
-  private record Version(ByteString row, Cell cell) {}
+  private record Version(ByteString row, Cell cell) {
+    RowChange put() {
+      return RowChange.of(row)
+          .put(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
+    }
+  }
+
+  private static List<Version> leftByAnEarlierCopy(Table notes, Scan range) {
+    return notes.scan(range.select(Cells.NEWEST.versions(Integer.MAX_VALUE))).stream()
+        .flatMap(row -> row.cells().stream().map(cell -> new Version(row.key(), cell)))
+        .toList();
+  }
+
+  private void copyBatch(Table table, Table notes, List<Version> batch) {
+    notes.writeAll(batch.stream().map(Version::put).toList());
+    copyNoted(table, notes, batch);
+  }
 
   /**
    * Writers change HBase first. So if it still has a version after our put, any delete of that has
    * yet to reach Refloat. Likewise for a put, if HBase still lacks a version that we took back.
    */
-  private void copyBatch(Table table, List<Version> batch) {
+  private void copyNoted(Table table, Table notes, List<Version> batch) {
     for (List<Version> left = batch; !left.isEmpty(); ) {
       left.stream().map(it -> putIfAbsent(table, it)).toList().forEach(CompletableFuture::join);
       List<Version> deleted = inHBase(left, false);
       deleted.forEach(it -> takeBack(table, it));
       left = inHBase(deleted, true);
     }
+    notes.writeAll(
+        batch.stream().map(Version::row).distinct().map(it -> RowChange.of(it).deleteRow()).toList());
   }
 
   private static CompletableFuture<?> putIfAbsent(Table table, Version version) {
     Cell cell = version.cell();
     long micros = cell.timestampMicros();
     Cells same = Cells.NEWEST.column(cell.family(), cell.qualifier()).between(micros, micros + 1);
-    return table.writeAsync(
-        RowChange.of(version.row())
-            .put(cell.family(), cell.qualifier(), micros, cell.value())
-            .onlyIfUnchanged(same, List.of()));
+    return table.writeAsync(version.put().onlyIfUnchanged(same, List.of()));
   }
 
   /** One version is deleted by writing its column again without it. */

@@ -33,7 +33,7 @@ These have the most to teach:
 | C70 | [Most servers are evicted for a trouble that they share](most-servers-are-evicted-for-one-pause.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](hdfs-cut-links-undo-each-other.md) | open |
 | E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
-| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its parts OP7 and GW20 are fixed |
+| N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its part GW20 is fixed, and OP7 in part |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
@@ -85,7 +85,7 @@ These have the most to teach:
 | CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
 | BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
 | OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
-| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed in part |
+| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
 | CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |

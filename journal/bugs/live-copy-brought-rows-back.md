@@ -1,6 +1,6 @@
 # The live copy from HBase brought deleted rows back
 
-Id: GW20 (N20). Status: fixed in part.
+Id: GW20 (N20). Status: fixed.
 
 Found by: reading the example, whose manual warned of it.
 
@@ -11,8 +11,19 @@ Found by: reading the example, whose manual warned of it.
 **Fix.** After each batch of puts it asks HBase again, and takes back the versions that have gone. It then asks about those once more, in case a writer has put them again.
 Writers must change HBase first. In the other order both looks can fall between a writer's two deletes, and no copy could notice.
 
-**Limit.** A deleted row shows between the put and the second look, and stays if the copy is killed just then. The comparison reports its range.
+**Limit.** A deleted row shows between the put and the second look, so readers move only after a copy has ended.
 
 **Test.** `LiveCopyTest` runs the example against a stand-in for HBase, and was seen to fail without the fix. In the run with HBase, and with the fix, none of 1,629 came back, and the tables then compared equal.
 
 **Cost.** One more batched get from HBase for each version.
+
+## A copy that is killed
+
+One that was killed between a put and the second look left the row for good, since the next copy no longer found it in HBase.
+Each batch is now first noted in a table of its own, and the next copy begins with what is noted there. That table's name has the target's id, so a new table of the same name inherits nothing.
+
+We rejected a sweep that takes back whatever HBase lacks. It would delete rows that only Refloat has, as when a copy is repeated after the writers have moved. A local file would be lost with the copy's machine.
+
+**Test.** `LiveCopyTest.theNextCopyTakesBackWhatAKilledOneHasLeftAndNothingElse` was seen to fail without the fix.
+
+**Cost.** One more put for each version and a delete for each row. A live copy now needs the role `admin`, as the other kind does.

@@ -23,12 +23,24 @@ import org.apache.hadoop.hbase.client.Table;
 record LiveCopy(Map<String, String> rows, io.refloat.client.Table target) {
   private static final long MILLIS = 5;
 
-  /** Takes the coordinators' addresses, and a table with the family f. */
+  /**
+   * Takes the coordinators' addresses, and a table with the family f. With "killed", the process
+   * ends between its puts and its second look. With "again", the application has done its work.
+   */
   public static void main(String[] args) throws Exception {
     try (RefloatClient refloat = RefloatClient.connect(args[0])) {
+      String mode = args.length > 2 ? args[2] : "";
       var rows = new TreeMap<>(Map.of("corrected", "old", "deleted", "old", "untouched", "old"));
       var source = new LiveCopy(rows, refloat.table(args[1]));
-      Table table = fake(Table.class, Map.of("getScanner", source::scan, "exists", source::exist));
+      Map<String, Function<Object[], Object>> methods =
+          new TreeMap<>(Map.of("getScanner", source::scan, "exists", source::exist));
+      if (mode.equals("killed")) {
+        methods.put("exists", LiveCopy::halt);
+      } else if (mode.equals("again")) {
+        source.changeHBase();
+        methods.put("getScanner", _ -> source.scanner());
+      }
+      Table table = fake(Table.class, methods);
       Connection hbase = fake(Connection.class, Map.of("getTable", _ -> table));
 
       var copy = FromHBase.class.getDeclaredMethod("copy", List.class, List.class);
@@ -38,14 +50,28 @@ record LiveCopy(Map<String, String> rows, io.refloat.client.Table target) {
     }
   }
 
+  private static Object halt(Object[] unused) {
+    Runtime.getRuntime().halt(0);
+    throw new AssertionError();
+  }
+
   private Object scan(Object[] unused) {
-    List<Result> read = rows.keySet().stream().map(this::resultOf).toList();
-    rows.put("corrected", "new");
+    ResultScanner read = scanner();
+    changeHBase();
     target.write(
         RowChange.of("corrected")
             .put("f", ByteString.EMPTY, MILLIS * 1_000, ByteString.copyFromUtf8("new")));
-    rows.remove("deleted");
     target.write(RowChange.of("deleted").deleteRow());
+    return read;
+  }
+
+  private void changeHBase() {
+    rows.put("corrected", "new");
+    rows.remove("deleted");
+  }
+
+  private ResultScanner scanner() {
+    List<Result> read = rows.keySet().stream().map(this::resultOf).toList();
     return fake(ResultScanner.class, Map.of("iterator", _ -> read.iterator()));
   }
 
