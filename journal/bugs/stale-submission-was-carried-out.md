@@ -18,7 +18,7 @@ A gateway's operation is *attended*. The gateway first asks the coordinator for 
 
 We rejected the gateway's wall clock as the date, since it may be wrong. A cancellation by token would race with the stale submission.
 
-A caller whose connection breaks can still be overtaken within those 5 s, which is [N22](paused-gateway-sent-a-stale-write.md).
+A caller whose connection breaks could still be overtaken within those 5 s, until [the commit was made to ask](#asking-at-the-commit).
 
 At first attendance was only in memory, and an independent test at `279dffef` lost a row by restarting the coordinator (BC2). It is now a flag of the stored submission. A successor begins the looks again, and commits no such operation until somebody has asked about it.
 
@@ -33,3 +33,14 @@ The coordinator also stored the flag below version 10, where `67bf8071` takes it
 ## Cost
 
 One more call for each change to a table, and one a second while it waits. A gateway that pauses for 5 s has its waiting operations rolled back. It needs cluster version 10.
+
+## Asking at the commit
+
+Fewer looks would only shorten the 5 s. So an attended operation that is ready to commit now answers its gateway's held question, and waits for two more. The first may have been long on its way, but the second follows the answer to it.
+This replaces the successor's own rule. For a drop or a change of families, the gateway asks only while its caller has [lately answered a ping](paused-gateway-sent-a-stale-write.md).
+
+**What is left.** The connection can break after the last ping, and before the commit is in the log and known to the servers. No further question closes that, since one of them is always the last. A proxy that ends HTTP/2 answers pings for a caller that has left.
+
+**Tests.** `norDoesOneCommitWhoseTurnComesJustAfterThat` was seen to fail without the fix. `aDropDeletesNothingThatIsWrittenWhileItsCommitIsOnItsWayToTheLog` is an expected failure.
+
+**Cost.** Two more round trips for each change to a table. If a gateway or its caller falls silent just as a range's shards are closed for a drop, they stay closed for up to 5 s, and the drop is rolled back.

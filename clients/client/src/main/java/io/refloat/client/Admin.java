@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.TooNew;
 import io.refloat.protocol.UndoNames;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -125,27 +126,42 @@ public final class Admin {
   }
 
   /**
-   * The same, but its deadline counts from now however late it arrives, and it is cancelled about 5
-   * s after this process dies. It needs cluster version 10.
+   * The same, but its deadline counts from now however late it arrives, and it commits only if this
+   * process still waits when it is ready to. After 5 s of silence it is cancelled. It needs cluster
+   * version 10.
    */
   public Operation attend(OperationRequest request, CompletableFuture<?> left) {
+    return attend(request, left, RemoteCaller.PRESENT);
+  }
+
+  /** The same, but this process keeps silent while {@code caller} does. */
+  public Operation attend(
+      OperationRequest request, CompletableFuture<?> left, RemoteCaller caller) {
     long start = environment.nanos();
     var asking = GetTimeRequest.getDefaultInstance();
     GetTimeReply time =
         RefloatException.await(
             () -> unless(left, () -> call(AdminGrpc.getGetTimeMethod(), asking)), false);
     long since = time.getMicros() - TimeUnit.MICROSECONDS.convert(environment.since(start));
-    return succeeded(runWhile(request.attendedSince(since), left, id -> attendWhile(id, left)));
+    return succeeded(
+        runWhile(request.attendedSince(since), left, id -> attendWhile(id, left, caller)));
   }
 
   /**
    * A question that still seeks a coordinator ends with {@code left}, or it would vouch for the
    * caller.
    */
-  private Operation attendWhile(long id, CompletableFuture<?> left) {
+  private Operation attendWhile(long id, CompletableFuture<?> left, RemoteCaller caller) {
     GetOperationRequest request = question(id, ATTENDING_HOLD).setAttends(true).build();
     Operation operation;
     do {
+      if (!caller.isWaiting()) {
+        var answered = new CompletableFuture<Boolean>();
+        caller.askAgain(() -> answered.complete(true));
+        // If it has left, the question says so.
+        RefloatException.await(
+            () -> unless(left, () -> answered).exceptionally(gone -> false), true);
+      }
       operation = awaitAnswer(request, left);
     } while (!hasEnded(operation));
     return operation;

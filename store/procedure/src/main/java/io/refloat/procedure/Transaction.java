@@ -68,7 +68,10 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);
 
-  /** An attended procedure that an earlier process has left cannot commit until this is called. */
+  /**
+   * Notes a word from its submitter. Once it is ready to commit, an attended procedure waits for
+   * two.
+   */
   void confirmAttended(ProcedureId id);
 
   /**

@@ -50,6 +50,9 @@ public interface View<S> {
   /** The live procedures that were submitted as attended. */
   List<ProcedureId> attended();
 
+  /** Whether it waits for {@link Transaction#confirmAttended}. Its id is woken as that begins. */
+  boolean awaitsSubmitter(ProcedureId id);
+
   /** Whether a procedure that asked for these locks now would have them at once. */
   boolean areFree(List<Lock> locks);
 

@@ -26,6 +26,7 @@ import io.refloat.environment.VersionGate;
 import io.refloat.gateway.calls.FreshVersion;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.protocol.RemoteCaller;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.TableSchema;
@@ -131,20 +132,20 @@ public final class TableAdminHandlers {
   }
 
   public Empty delete(DeleteTableRequest request, GatewayCall call) {
-    run(OperationRequest.dropTable(names.table(request.getName())), call);
+    runDeleting(OperationRequest.dropTable(names.table(request.getName())), call);
     return Empty.getDefaultInstance();
   }
 
   public Empty dropRowRange(DropRowRangeRequest request, GatewayCall call) {
     String table = names.table(request.getName());
     if (request.getDeleteAllDataFromTable()) {
-      run(OperationRequest.truncateTable(table), call);
+      runDeleting(OperationRequest.truncateTable(table), call);
     } else if (request.hasDeleteAllDataFromTable()) {
       lookUp(table, call); // Bigtable defines false as doing nothing
     } else if (request.getRowKeyPrefix().isEmpty()) {
       throw invalid("give a row_key_prefix that is not empty, or delete_all_data_from_table");
     } else {
-      run(OperationRequest.deletePrefix(table, request.getRowKeyPrefix()), call);
+      runDeleting(OperationRequest.deletePrefix(table, request.getRowKeyPrefix()), call);
     }
     return Empty.getDefaultInstance();
   }
@@ -161,7 +162,7 @@ public final class TableAdminHandlers {
     changes
         .toOperation(table)
         .map(operation -> version.allows(ClusterVersion.V9) ? operation.keepingTo(seen) : operation)
-        .ifPresent(operation -> run(operation, call));
+        .ifPresent(operation -> runDeleting(operation, call));
     try {
       return describe(request.getName(), lookUp(table, call));
     } catch (RefloatException e) {
@@ -172,6 +173,15 @@ public final class TableAdminHandlers {
 
   /** Returns the id of the operation, which has completed. */
   long run(OperationRequest operation, GatewayCall call) {
+    return run(operation, call, RemoteCaller.PRESENT);
+  }
+
+  /** A caller that answers no ping may have had an error, and be writing again. */
+  private void runDeleting(OperationRequest operation, GatewayCall call) {
+    run(operation, call, call);
+  }
+
+  private long run(OperationRequest operation, GatewayCall call, RemoteCaller caller) {
     boolean attends = version.allows(ClusterVersion.V10);
     call.beginChange();
     OperationRequest timed =
@@ -182,7 +192,8 @@ public final class TableAdminHandlers {
             .map(operation::withDeadline)
             .orElse(operation)
             .withSubmitter(submitterOf(call));
-    return (attends ? admin.attend(timed, call.end()) : admin.run(timed, call.end())).getId();
+    return (attends ? admin.attend(timed, call.end(), caller) : admin.run(timed, call.end()))
+        .getId();
   }
 
   /**

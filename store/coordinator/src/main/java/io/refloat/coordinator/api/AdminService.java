@@ -268,7 +268,8 @@ public final class AdminService {
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
     var id = new ProcedureId(request.getId());
-    if (request.getAttends() && AccessControl.callerHas(AccessRole.ADMIN)) {
+    boolean attends = request.getAttends() && AccessControl.callerHas(AccessRole.ADMIN);
+    if (attends) {
       attendance.noteAskedAbout(id);
     }
     if (!heldCalls.tryAcquire()) {
@@ -279,7 +280,9 @@ public final class AdminService {
         .watch(
             id,
             waitOf(request.getWaitMillis()),
-            view -> view.procedure(id).map(ProcedureStatus::ended).orElse(true),
+            view ->
+                (attends && view.awaitsSubmitter(id))
+                    || view.procedure(id).map(ProcedureStatus::ended).orElse(true),
             view -> view.procedure(id))
         .whenComplete((_, _) -> heldCalls.release())
         .thenApply(status -> StatusViews.operation(status.orElseThrow(() -> unknown(id))));

@@ -9,7 +9,6 @@ import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.View;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -24,17 +23,10 @@ final class Attendance {
 
   private final Engine<ClusterState, ClusterChange, ?> engine;
   private final Map<ProcedureId, Integer> looksInVain = new ConcurrentHashMap<>();
-  private final Set<ProcedureId> unconfirmed = ConcurrentHashMap.newKeySet();
 
   Attendance(Engine<ClusterState, ClusterChange, ?> engine) {
     this.engine = engine;
-    engine.post(
-        view -> {
-          for (ProcedureId id : view.attended()) {
-            unconfirmed.add(id);
-            require(id);
-          }
-        });
+    engine.post(view -> view.attended().forEach(this::require));
   }
 
   void require(ProcedureId id) {
@@ -45,18 +37,17 @@ final class Attendance {
 
   void noteAskedAbout(ProcedureId id) {
     looksInVain.replace(id, 0);
-    if (unconfirmed.remove(id)) {
-      engine.post(it -> it.confirmAttended(id));
-    }
+    engine.post(it -> it.confirmAttended(id));
   }
 
   private void lookLater(ProcedureId id) {
     Callbacks.whenDone(
         engine.watch(id, LOOK_EVERY, view -> hasEnded(view, id), view -> hasEnded(view, id)),
-        (ended, _) -> {
-          if (!Boolean.FALSE.equals(ended)) {
+        (ended, failure) -> {
+          if (Boolean.TRUE.equals(ended)) {
             looksInVain.remove(id);
-          } else if (looksInVain.merge(id, 1, Integer::sum) < MOST_LOOKS_IN_VAIN) {
+          } else if (failure == null
+              && looksInVain.merge(id, 1, Integer::sum) < MOST_LOOKS_IN_VAIN) {
             lookLater(id);
           } else {
             looksInVain.remove(id);

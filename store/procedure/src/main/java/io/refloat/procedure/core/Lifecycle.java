@@ -59,7 +59,6 @@ final class Lifecycle<S, C, E> {
     var definition =
         Definition.decode(progress.submitted().value(), ledger.domain().procedureCodec());
     RunningProcedure<S, C, E> run = admit(progress, definition);
-    run.awaitsSubmitter = progress.submitted().attended();
     String fault = progress.fault();
     if (fault != null && run.canRollBack()) {
       agenda.soon(() -> abort(run, fault));
@@ -100,11 +99,20 @@ final class Lifecycle<S, C, E> {
     boolean wouldCommit = run.atCommit() && run.canRollBack();
     if (wouldCommit && !agenda.timeLeft(run.progress.submitted()).isPositive()) {
       abort(run, TOO_LATE);
-    } else if (wouldCommit && (awaitsTime(run) || run.awaitsSubmitter)) {
+    } else if (wouldCommit && (awaitsTime(run) || awaitsSubmitter(run))) {
       scheduler.sleep(run, List.of(), agenda.in(LOOK_AGAIN));
     } else {
+      run.consent = Consent.UNASKED;
       proceed(run);
     }
+  }
+
+  private boolean awaitsSubmitter(RunningProcedure<S, C, E> run) {
+    if (run.progress.submitted().attended() && run.consent == Consent.UNASKED) {
+      run.consent = Consent.WANTED;
+      scheduler.wakeWatchersOf(run);
+    }
+    return run.consent.isAwaited();
   }
 
   /** Takes a procedure that is ready one step further. */

@@ -176,9 +176,17 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
 
   @Override
   public void confirmAttended(ProcedureId id) {
-    if (procedure(id).filter(it -> !it.ended()).isPresent()) {
-      core.scheduler.get(id).awaitsSubmitter = false;
+    if (awaitsSubmitter(id)) {
+      RunningProcedure<S, C, E> run = core.scheduler.get(id);
+      run.consent = run.consent.afterAWord();
+      core.scheduler.wake(run);
     }
+  }
+
+  @Override
+  public boolean awaitsSubmitter(ProcedureId id) {
+    return procedure(id).filter(it -> !it.ended()).isPresent()
+        && core.scheduler.get(id).consent.isAwaited();
   }
 
   @Override

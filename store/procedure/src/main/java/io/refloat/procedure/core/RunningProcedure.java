@@ -30,8 +30,8 @@ final class RunningProcedure<S, C, E> {
   boolean ended;
   boolean answered;
 
-  /** It is attended, and its submitter may have died with the process that took it. */
-  boolean awaitsSubmitter;
+  /** Asked for only if it is attended. */
+  Consent consent = Consent.UNASKED;
 
   /** How often its step has failed or asked to be retried. */
   int failures;

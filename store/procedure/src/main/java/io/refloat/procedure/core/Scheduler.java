@@ -110,6 +110,10 @@ final class Scheduler<S, C, E> {
     }
   }
 
+  void wakeWatchersOf(RunningProcedure<S, C, E> run) {
+    sleepers.wake(run.id());
+  }
+
   /** Frees all that the run held, and wakes whoever waited for its end. */
   void remove(RunningProcedure<S, C, E> run) {
     runs.remove(run.id());

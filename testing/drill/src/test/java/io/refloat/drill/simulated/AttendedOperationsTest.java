@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import static io.refloat.client.OperationRequest.dropTable;
 import static io.refloat.client.OperationRequest.holdTable;
 import static io.refloat.client.OperationRequest.truncateTable;
 import static java.time.Duration.ofSeconds;
@@ -8,11 +9,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +53,76 @@ class AttendedOperationsTest {
   @Test
   void oneThatWaitsIsCancelledWhenItsProxyDies() {
     assertCellsAfterAWait(true, false, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void norDoesOneCommitWhoseTurnComesJustAfterThat(boolean proxyDies, boolean drops) {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          long hold = cluster.client.admin().submit(holdTable("t"));
+          var proxy = new Proxy(cluster);
+          proxy.begin(drops ? dropTable("t") : truncateTable("t"), true);
+          cluster.sleep(ofSeconds(3));
+          if (proxyDies) {
+            proxy.node.kill();
+          } else {
+            proxy.callerAnswers = false;
+          }
+          table.write(PUT);
+
+          cluster.client.admin().cancel(hold);
+          cluster.sleep(ofSeconds(7));
+
+          assertThat(table.get("row")).isPresent();
+          assertThat(cluster.client.admin().operationsAfter(hold, true)).isEmpty();
+        });
+  }
+
+  @Test
+  void askingALivingProxyAddsNoWait() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          var proxy = new Proxy(cluster);
+
+          proxy.begin(dropTable("t").purging(), true);
+          cluster.sleep(Duration.ofMillis(90));
+
+          assertThat(proxy.failure).isCompletedWithValue(null);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CN11", failsWith = "[the tables]")
+  void aDropDeletesNothingThatIsWrittenWhileItsCommitIsOnItsWayToTheLog() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          table.write(PUT);
+          long hold = cluster.client.admin().submit(holdTable("t"));
+          var proxy = new Proxy(cluster);
+          proxy.begin(dropTable("t"), true);
+          cluster.sleep(Duration.ofMillis(3_500));
+          int before = proxy.questions;
+          cluster.coordinatorFaults =
+              (_, _) -> {
+                if (proxy.questions >= before + 2) {
+                  cluster.node(PlainCluster.COORDINATOR.host()).sleep(Duration.ofMillis(500));
+                }
+                return Faults.Fate.PROMPT;
+              };
+          cluster.client.admin().cancel(hold);
+          cluster.sleep(Duration.ofMillis(100));
+
+          proxy.node.kill();
+          table.write(PUT);
+          cluster.coordinatorFaults = Faults.NONE;
+          cluster.sleep(ofSeconds(20));
+
+          assertThat(cluster.client.admin().tables()).as("the tables").isNotEmpty();
+        });
   }
 
   @Test
@@ -183,6 +257,8 @@ class AttendedOperationsTest {
     final SimulatedNode node;
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final CompletableFuture<Boolean> left = new CompletableFuture<>();
+    boolean callerAnswers = true;
+    int questions;
     private final RefloatClient client;
 
     Proxy(PlainCluster cluster) {
@@ -197,10 +273,19 @@ class AttendedOperationsTest {
     }
 
     void truncateWithin(Duration deadline, boolean attended) {
-      var request = truncateTable("t").withDeadline(deadline);
+      begin(truncateTable("t").withDeadline(deadline), attended);
+    }
+
+    /** It is asked before each question. */
+    private boolean callerWaits() {
+      questions++;
+      return callerAnswers;
+    }
+
+    void begin(OperationRequest request, boolean attended) {
       ThrowingCallable call =
           attended
-              ? () -> client.admin().attend(request, left)
+              ? () -> client.admin().attend(request, left, this::callerWaits)
               : () -> client.admin().run(request, left);
       node.start("call", () -> failure.complete(catchThrowable(call)));
     }
