@@ -62,7 +62,7 @@ These have the most to teach:
 | N52 | [Ten thousand queued operations drain slowly on few cores](queued-operations-drain-slowly.md) | open |
 | GU3 | [A monitor stopped expiry through a gateway](a-monitor-stopped-expiry.md) | fixed in part |
 | GU8 | [A reader made up losses](a-reader-made-up-losses.md) | fixed in part |
-| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries |
+| GW10 (N22) | [A paused gateway applied a delete after its retry](paused-gateway-sent-a-stale-write.md) | fixed for a pause, and for marked retries except behind a proxy |
 | GW8, CL20 (N13) | [A waiting alteration and a resumed scan reached a namesake](gateway-reached-a-namesake.md) | fixed for clients that return cookies; N13's part CL3 is fixed |
 | N23 | [Through a gateway, a retry is a new write](gateway-retry-is-a-new-write.md) | fixed for writes with a token |
 | BR1, BL1 | [Undos past a raised limit filled the coordinator's heap](undos-swelled-the-schema.md) | fixed in part |
@@ -74,6 +74,7 @@ These have the most to teach:
 | K39 | [A coordinator on the wrong storage misled new clients](coordinator-on-the-wrong-storage.md). [Two nodes could run under one name](two-nodes-under-one-name.md) | fixed in part; the rest is in the fault model |
 | ST10 | [A writer waited for the catalog though it had a spare that needed none](late-claim-stopped-the-writer.md) | fixed in part |
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
+| TO1 | [The default timeout ends before the slowest recovery](default-timeout-ends-before-the-slowest-recovery.md) | open |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
 | CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 and CO18 are open |
 | N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | N44 is open |

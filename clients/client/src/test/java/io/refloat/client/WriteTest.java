@@ -65,6 +65,28 @@ class WriteTest {
         });
   }
 
+  /** Some troubles take 31 s to detect, and a shard may be offline for 60 s from then. */
+  @Test
+  @KnownBug(id = "TO1", failsWith = "TIMED_OUT")
+  void theDefaultTimeoutOutlastsTheSlowestDetectionAndRecovery() {
+    run(
+        (simulation, cluster, server) -> {
+          Table table = cluster.connect(ClientOptions.DEFAULT).table("t");
+          table.write(put("warm"));
+          server.node.pause();
+          CompletableFuture<String> outcome =
+              table
+                  .writeAsync(put("a"))
+                  .thenApply(_ -> "applied")
+                  .exceptionally(failure -> RefloatException.from(failure, true).code().name());
+
+          simulation.driver().sleep(ofSeconds(31 + 59));
+          cluster.assign(1, "", "", cluster.addServer());
+
+          assertThat(outcome.get()).isEqualTo("applied");
+        });
+  }
+
   @Test
   void whatWasInFlightToASilentServerGoesToItsHeirAtOnceUnderTheSameName() {
     run(

@@ -4,13 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.RemoteCaller;
+import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +77,36 @@ class HeldUpWriteTest {
 
           new Asked(clock::nanos, OptionalLong.empty()).delete(table).get();
           assertThat(table.get("r")).isEmpty();
+        });
+  }
+
+  /** The proxy answers the first gateway's pings, and has yet to notice that the caller left. */
+  @Test
+  @KnownBug(id = "N22", failsWith = "[the row that was written after the retry]")
+  void norAfterAMarkedRetryBehindAProxy() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Environment clock = cluster.simulation.driver();
+          SimulatedNode gateway = cluster.simulation.node("gateway");
+          Table behindProxy =
+              RefloatClient.connect(
+                      List.of(PlainCluster.COORDINATOR),
+                      ClientOptions.DEFAULT,
+                      gateway.network(),
+                      gateway)
+                  .table("t");
+          behindProxy.write(RowChange.of("r").put("f", "q", "older"));
+          cluster.simulation.links().cut("gateway", cluster.ownerOf("t").getName());
+          var first = new Asked(gateway::nanos, OptionalLong.empty()).delete(behindProxy);
+          cluster.sleep(ofSeconds(1));
+
+          new Asked(clock::nanos, OptionalLong.of(clock.nanos())).delete(table).get();
+          table.write(RowChange.of("r").put("f", "q", "newer"));
+          cluster.simulation.links().heal();
+          cluster.await("the first attempt has ended", first::isDone);
+
+          assertThat(table.get("r")).as("the row that was written after the retry").isPresent();
         });
   }
 
