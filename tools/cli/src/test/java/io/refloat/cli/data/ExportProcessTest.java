@@ -76,7 +76,7 @@ class ExportProcessTest {
     assertThat(succeed("table list --json")).contains("bare").doesNotContain("stand_in");
   }
 
-  /** The first line makes every page of the pipe that a large write fills end with a newline. */
+  /** The second line makes every page of the pipe that a large write fills end with a newline. */
   @Test
   void aScanThatIsKilledAtAFullPipeLeavesAnUnfinishedLine() throws Exception {
     succeed("table create t --family f");
