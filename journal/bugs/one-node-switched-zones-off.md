@@ -11,6 +11,7 @@ Found by: an independent test of the operator's work at `67bf8071`, as a lead fr
 **Fix.** They also count once three zones each have as many nodes as lack one. Those are placed as one more zone, but never make the second zone that an acknowledgement needs, since they may stand in the first.
 
 **Tests.** `ZonesTest.norDoesItLetOneZoneAcknowledge` was seen to fail. Two more cases guard placement and the loss of a zone beside such a node.
+Our first fix did not call storage full when only one zone and such a node had room, which `soStorageIsFullWhenOnlyItAndOneZoneHaveRoom` showed.
 
 **Cost.** A cluster that is being given zones begins to move copies before its last rack has one.
 

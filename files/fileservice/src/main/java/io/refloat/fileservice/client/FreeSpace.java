@@ -157,6 +157,10 @@ final class FreeSpace {
   }
 
   private Spread spreadOf(Collection<FileNodeInfo> nodes) {
-    return view.topology().spreadOf(nodes.stream().map(FileNodeInfo::rack));
+    Spread spread = view.topology().spreadOf(nodes.stream().map(FileNodeInfo::rack));
+    return spread.zones() > 1
+            && view.topology().mayShareAZone(nodes.stream().map(FileNodeInfo::rack))
+        ? new Spread(spread.copies(), spread.racks(), 1)
+        : spread;
   }
 }

@@ -147,6 +147,23 @@ class ZonesTest {
         });
   }
 
+  @Test
+  void soStorageIsFullWhenOnlyItAndOneZoneHaveRoom() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        12,
+        12,
+        it -> {
+          it.service.fileNodes.stream()
+              .filter(not(firstZone(it)::contains))
+              .forEach(node -> node.disk().reportFree(80 << 20));
+          addNodeWithoutAZone(it);
+
+          assertThat(it.client.space().isFull()).isTrue();
+        });
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 3", "3, 6", "12, 12"})
   void besideItLogsGoOnWithoutAZoneAndAreFenced(int racks, int nodes) {
