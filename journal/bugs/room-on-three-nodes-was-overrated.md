@@ -26,10 +26,11 @@ A second test, at `2e3b458a`, read the same mistake in three more places. Tests 
 
 Claims were [at first not stored](successor-forgot-a-restores-room.md).
 
+The estimate also ignored racks. With three roomy nodes in one rack it gave 956 MiB, though the two other racks had 660 MiB free between them. It is now bounded by what the racks, and the zones, other than the roomiest can take. `RoomInRacksTest.roomThatOnlyOneRackHasDoesNotCount` was an expected failure until then.
+
 ## What is left
 
-The file service's estimate still ignores racks. With three roomy nodes in one rack it gives 956 MiB, though the two other racks have 660 MiB free between them, reserves included.
-`RoomInRacksTest` shows that, and is expected to fail. No restore was run on such disks, and no fix has been tried.
+Once only two racks have room, either may get a file's third copy, and the estimate supposes that the roomier does. To suppose the other would refuse restores that fit. The second case of `RoomInRacksTest` is the expected failure. No restore was run on such disks.
 
 ## Tests
 

@@ -3,17 +3,42 @@ package io.refloat.fileservice.client;
 import static io.refloat.fileservice.client.CopyPlacement.COPIES;
 import static io.refloat.fileservice.client.CopyPlacement.MIN_COPIES;
 
+import com.google.common.primitives.Longs;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.RoomRequest;
+import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the working file nodes how much more they can take. The catalog knows only who is full. */
 record RoomSurvey(NodeDirectory nodes) {
   long measure() {
-    List<CompletableFuture<Double>> rooms =
-        nodes.all().stream().filter(FileNodeInfo::isWorking).map(this::ask).toList();
-    return roomOf(rooms.stream().map(CompletableFuture::join).toList());
+    List<FileNodeInfo> working = nodes.all().stream().filter(FileNodeInfo::isWorking).toList();
+    List<CompletableFuture<Double>> answers = working.stream().map(this::ask).toList();
+    List<Double> rooms = answers.stream().map(CompletableFuture::join).toList();
+    var racks = new HashMap<String, Double>();
+    var zones = new HashMap<String, Double>();
+    for (int i = 0; i < working.size(); i++) {
+      String rack = working.get(i).rack();
+      racks.merge(rack, rooms.get(i), Double::sum);
+      zones.merge(nodes.topology().zoneOf(rack), rooms.get(i), Double::sum);
+    }
+    return Longs.min(roomOf(rooms), mostAcross(racks.values()), mostAcross(zones.values()));
+  }
+
+  /**
+   * The most that fits in racks or zones with so much room each. Those other than the roomiest take
+   * two copies while two of them have room, and then at least one.
+   */
+  static long mostAcross(Collection<Double> rooms) {
+    if (rooms.size() < MIN_COPIES) {
+      return Long.MAX_VALUE;
+    }
+    DoubleSummaryStatistics rest =
+        rooms.stream().mapToDouble(it -> it).sorted().limit(rooms.size() - 1L).summaryStatistics();
+    return (long) Math.max(rest.getMax(), rest.getSum() / (COPIES - 1));
   }
 
   /** How many bytes of files fit on nodes with so much room each. */

@@ -15,7 +15,6 @@ class RoomInRacksTest {
 
   /** Every file needs a copy on one of the six nodes outside the roomy rack. */
   @Test
-  @KnownBug(id = "OT7", failsWith = "the room for files")
   void roomThatOnlyOneRackHasDoesNotCount() {
     RepairScenario.runAtNewest(
         scratch,
@@ -30,6 +29,32 @@ class RoomInRacksTest {
           assertThat(it.client.measureRoom())
               .as("the room for files")
               .isLessThanOrEqualTo(6 * LITTLE_BYTES);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "OT7", failsWith = "what the smaller rack would be sent")
+  void theSmallerOfTwoRacksHasRoomForItsShareOfThirdCopies() {
+    RepairScenario.runAtNewest(
+        scratch,
+        2,
+        6,
+        it -> {
+          long smaller = 400 << 20;
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.disk().reportFree(node.rack.equals("rack-1") ? 1 << 30 : smaller);
+          }
+          it.driver.sleep(RepairScenario.WAIT);
+          it.write(100, 100);
+          long copies =
+              it.files.stream()
+                  .flatMap(file -> it.holdersOf(file).stream())
+                  .filter(name -> it.node(name).rack.equals("rack-2"))
+                  .count();
+
+          assertThat(it.client.measureRoom() * copies / it.files.size())
+              .as("what the smaller rack would be sent")
+              .isLessThanOrEqualTo(3 * smaller);
         });
   }
 }
