@@ -443,7 +443,7 @@ These have the most to teach:
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CO9 | [A retired file node stayed a keeper](retired-node-stayed-a-keeper.md) | fixed |
-| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed |
+| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed in part |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |

@@ -1,6 +1,6 @@
 # A standby that cannot read the lost log deposes the coordinator that has the state
 
-Id: CO8. Status: fixed.
+Id: CO8. Status: fixed in part.
 
 Found by: an independent test of the fixes after `67bf8071`, on real processes.
 
@@ -25,3 +25,9 @@ To save the state sooner would only shorten the race. To spare the writer only f
 ## Cost
 
 A takeover for silence takes a lookup and a read more. A blind standby sends the live writer to a new segment about once a minute.
+
+## What is left
+
+On HDFS nothing is sealed ahead, so a blind standby still deposes the active coordinator. That is past the fault model, since no copy of that part of the log answers.
+It cannot simply wait until it can read: after its DataNodes have restarted, an open log is readable only once it is fenced. No fix was tried.
+`TakeoverTest.aStandbyThatCanNeverReadTheLogLeavesTheActiveProcessAlone` is the expected failure. It runs on the storage in memory, which lacks the same step. It was not run on HDFS.

@@ -18,6 +18,9 @@ A file node learns of a relay from a server that calls it, or from [a file on it
 The node would have to take a relay from a caller that it refuses, and let the answer which comes through that relay decide for good which cluster its disk belongs to.
 The refusal is what keeps a new node from serving another cluster that once had its address. That is not worth weakening for an outage of one empty node which ends with the cut.
 
+Two cures were weighed by reading, and neither was built. To keep the refusal but take the caller's offer is unsafe: the relay resolves the catalog's name, which at a stranger may lead to the stranger's catalog.
+To give the node its machine's `cluster-id` file would be safe, but needs an option that older builds refuse after a rollback, and does nothing for a new machine.
+
 ## The test
 
 `MovedNodeTest.aNodeThatRestartsWithAnEmptyDiskDuringACutComesBack` is an expected failure. With the refusal taken out, as an experiment, the node does come back, which confirms the cause. Nothing else was tried.

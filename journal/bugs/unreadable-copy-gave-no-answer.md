@@ -16,6 +16,8 @@ Found by: an independent test of storage at `67bf8071`, as a lead. A test then s
 
 We undid it, which cures the first two. No release had it. An error that may pass is no evidence about a copy, so it needs a standing of its own, which counts for the list of losses but never for a seal. To read bad sectors as zeros has BD1's flaw too.
 
+To count such an error for the list alone was weighed, and not built. A passing error would then raise the alarm, and the `lost abandon` that the list invites would still not end (BD3).
+
 **Tests.** `FenceFaultsTest.aLoneCopyIsNotBelievedWhile…` failed with that change. `aLogThatNoDiskCanReadIsListedAsLost` is the expected failure.
 
 **Cost.** Such a log waits, as it always did. It takes two bad disks.

@@ -5,10 +5,12 @@ import static io.refloat.procedure.lab.Script.begin;
 import static io.refloat.procedure.lab.Script.note;
 import static io.refloat.procedure.runner.Fleet.noting;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.lab.Lab;
 import io.refloat.procedure.lab.Script;
@@ -184,6 +186,27 @@ class TakeoverTest {
           Member next = fleet.start(name, _ -> unreadableUntilFenced);
 
           simulation.await("a takeover", ofMillis(withinMillis), next::isActive);
+        });
+  }
+
+  /** This storage, like HDFS, cannot seal ahead of a fence to show whether that would help. */
+  @Test
+  @KnownBug(id = "CO8", failsWith = "whether any process is active")
+  void aStandbyThatCanNeverReadTheLogLeavesTheActiveProcessAlone() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          Faults unreadable = Faults.on(Call.READ_LOG, "", new Fate.Refuse());
+          first.storage().inject(unreadable);
+          Member blind = fleet.start("b", _ -> unreadable);
+
+          fleet.pass(ofMinutes(2));
+
+          assertThat(first.isActive() || blind.isActive())
+              .as("whether any process is active")
+              .isTrue();
         });
   }
 
