@@ -86,19 +86,20 @@ These have the most to teach:
 | CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
 | BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
 | OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
-| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
 | CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
-| RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | open |
 | CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed in part |
 | CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed in part |
 | OT7, UN2, UN3 | [The room on three file nodes was overrated by half](room-on-three-nodes-was-overrated.md) | fixed in part |
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed in part |
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed in part |
+| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed in part |
+| RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
+| RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 
 ## Fixed
 
@@ -443,7 +444,6 @@ These have the most to teach:
 | N7, N18 | [Two suspected losses in the file service](two-suspected-losses-in-storage.md) | not bugs |
 | CO6 | [A keeper on an empty disk denied that a spare had been entered](keeper-on-an-empty-disk-denied-a-spare.md) | fixed |
 | CO9 | [A retired file node stayed a keeper](retired-node-stayed-a-keeper.md) | fixed |
-| CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed in part |
 | CH2 | [File nodes held on to the last lengths that they had spread](lengths-of-copies-may-pile-up.md) | fixed |
 | CH3 | [An alert took deleted files for repaired ones](deletions-passed-for-repair.md) | fixed |
 | CN17 | [A gateway that died left a restore half done](restore-was-left-half-done.md) | fixed |
@@ -476,16 +476,9 @@ These have the most to teach:
 | RD23 | [A scan's overlong start was offered as a split key](scans-start-was-offered-as-a-boundary.md) | fixed |
 | RD24 | [A load that failed to begin stayed for a minute](failed-beginning-left-its-load.md) | fixed |
 | RD41 | [A disk that was emptied under a busy node passed its probe](emptied-disk-passed-its-probe.md) | fixed |
-| RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
 | RD43 | [One file node without a zone switched zones off](one-node-switched-zones-off.md) | fixed |
 | RD44 | [Frequent elections kept unfinished files' copies for ever](elections-kept-unfinished-files.md) | fixed |
-| RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
-| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed |
-| CO17 | [A moment's absence keeps a drop from making room](takeover-kept-disks-full.md#what-is-left) | open |
-| CO18 | [An absence that no coordinator saw costs the undo](takeover-kept-disks-full.md#what-is-left) | open |
-| BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
-| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | open |
-| FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | fixed |
+| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
