@@ -1,6 +1,6 @@
 # Two seeds of the store's simulation had wrong times
 
-Ids: SD4, SD5. Status: open.
+Ids: SD4, SD5. Status: fixed.
 
 Found by: the developers, in [1,000 fresh seeds](../runs/closing-runs-at-version-10.md) with the product of `99824313`.
 
@@ -9,5 +9,24 @@ Found by: the developers, in [1,000 fresh seeds](../runs/closing-runs-at-version
 | SD4 | 820191 | stopped clocks | A cell was gone 6,558 ms early |
 | SD5 | 820715 | wide | A picked timestamp was 131 ms further behind than the 5 s that are allowed |
 
-Neither has been traced. That build lacked [the fixes of SD2 and SD3](one-leap-was-believed.md).
-Both seeds pass at `1cfbe20b`, but that shows nothing, since any change gives a seed another schedule. So there is no expected failure yet. Both repeat at `99824313`. With those fixes laid over it, SD4 passes and SD5 still fails.
+Any change gives a seed another schedule, so both were traced at `99824313`. Neither has been shown on real processes.
+
+## SD4 was SD3
+
+The monotonic clock of one of two machines leaps by 84 s at the instant at which the other loses power, and the cold start goes on from the leap. That is [SD3](one-leap-was-believed.md), but with a right wall clock.
+`BelievedLeapTest.aStandbyThatIsLeftAloneDoesNotTakeItsLeapForTime` now has this case too, which fails at `99824313`. The seed passes with SD3's fix laid over that commit.
+
+## SD5: the last clock had stood still
+
+**Cause.** One server was suspended for 5.2 s, and every other process that knew the time died before it was corrected. So its clock was the only voice at the cold start.
+A clock counted as stopped only if it was behind the recorded time, and this one had since passed the record. It was taken to have run on, so the wall clocks of most machines were not followed at once. The error is as long as the suspension.
+
+**Fix.** If only one machine has a voice, and most wall clocks are ahead of it, the cold start may have lost time (`ColdStart.originBy`). The time then steps to those clocks at once, as after a stop of the whole cluster.
+
+**Cost.** Most wall clocks that are ahead alike at such a cold start are followed without the usual minute's wait. That expires no cell that a server stamped.
+
+**Test.** `LastClockStoodStillTest` found timestamps 30 s behind without the fix.
+
+**The seed with the fix.** Laid over `99824313`, the fix makes the step with the cold start, and the timestamps are right. The run then **fails** 6 s further on, with a cell that is shown 5.09 s after its age.
+That is [N24](cells-do-not-age-while-the-cluster-is-off.md): no surviving process saw those 5.2 s pass, so they age no cell. The model excuses an outage from the last answer before it hears of a cold start.
+Here nothing was answered for 9.4 s, but the first answer overtook the heartbeat from which the model learns, so it excused only 82 ms. That makes the check too strict, and we have left it as it is.

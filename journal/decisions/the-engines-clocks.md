@@ -1,12 +1,13 @@
 # The procedure engine's clocks
 
 The engine had one clock, the active coordinator's monotonic one. It [stood still in outages](../bugs/deadline-stood-still-in-an-outage.md), so deletions came late, and [followed any leap](../bugs/one-clock-deleted-snapshots-and-tokens.md), so others came early.
-No single clock can err on the safe side of both, so there are three.
+No single clock can err on the safe side of both, so there are four.
 
 | clock | used for | errs |
 |---|---|---|
 | The process's own | timers, which only say when to look | either way, harmlessly |
-| The log's, held to the running time by `EnginePace` | tokens, undo, leases of loads, every deadline | late |
+| The log's, held to the running time by `EnginePace` | tokens, undo, leases of loads | late: it stops while no other machine confirms it |
+| The same, but running on while unconfirmed | every deadline | early |
 | The cluster's time | a snapshot's expiry, with the log's; deadlines that must pass in an outage | as most machines do |
 
 These were weighed, and not built.

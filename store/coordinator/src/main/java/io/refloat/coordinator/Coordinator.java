@@ -12,6 +12,7 @@ import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterImage;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
@@ -105,7 +106,12 @@ public final class Coordinator implements AutoCloseable {
     fences =
         new FencePreparer(storage, topology, environment, settings.timeouts(), this::sealedAhead);
     String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
-    clocks = new Timekeeping.Host(new ProcessClocks(environment), machine, known::addresses);
+    clocks =
+        new Timekeeping.Host(
+            new ProcessClocks(environment),
+            machine,
+            new EnginePace(settings.timeouts()),
+            known::addresses);
     this.environment = environment;
     // The port comes first. A second process that is started on this machine by mistake then fails
     // here, without having deposed the first.

@@ -234,7 +234,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   }
 
   @Override
-  public Duration believed(Duration passed) {
+  public Believed believed(Duration passed) {
     return time.believed(passed);
   }
 
@@ -280,7 +280,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     // First, since the engine survives work that throws, and nothing else would tick again. A mere
     // timer would overtake the signs of life that wait for a busy core, and find servers silent.
     transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
-    metrics.update(transaction);
+    metrics.update(transaction, term.nanos());
     outages.sample(transaction);
     roster.tick(transaction);
     time.tick();

@@ -7,9 +7,11 @@ import io.refloat.coordinator.detection.ClusterTopology;
 import io.refloat.coordinator.detection.FencePreparer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.environment.Environment;
 import io.refloat.environment.SilenceFeed;
+import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.Address;
@@ -35,7 +37,8 @@ final class BareLeader {
     return new CoordinatorLeader(
         new Term(engine, environment, network, storage, SETTINGS.timeouts(), silence, metrics),
         SETTINGS,
-        new Timekeeping.Host(new ProcessClocks(environment), "c", List::of),
+        new Timekeeping.Host(
+            new ProcessClocks(environment), "c", new EnginePace(Timeouts.DEFAULT), List::of),
         List::of,
         topology,
         new FencePreparer(storage, topology, environment, SETTINGS.timeouts(), (_, _) -> {}),

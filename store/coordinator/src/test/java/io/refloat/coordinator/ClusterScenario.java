@@ -25,12 +25,14 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TableState;
+import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.World;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
@@ -156,7 +158,8 @@ final class ClusterScenario implements Scenario<ClusterState, ClusterChange, Eff
         new CoordinatorLeader(
             term,
             settings,
-            new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
+            new Timekeeping.Host(
+                new ProcessClocks(outside), "c", new EnginePace(Timeouts.DEFAULT), List::of),
             List::of,
             topology,
             new FencePreparer(storage, topology, outside, settings.timeouts(), (_, _) -> {}),

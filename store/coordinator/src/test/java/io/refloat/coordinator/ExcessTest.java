@@ -13,6 +13,7 @@ import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.ReportedLoads;
 import io.refloat.coordinator.recovery.LostAssignments;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.environment.Metrics;
@@ -115,7 +116,8 @@ class ExcessTest {
             new ReportedLoads(),
             new Timekeeping(
                 term,
-                new Timekeeping.Host(new ProcessClocks(node), "c", List::of),
+                new Timekeeping.Host(
+                    new ProcessClocks(node), "c", new EnginePace(Timeouts.DEFAULT), List::of),
                 false,
                 (_, _) -> {}),
             new LostAssignments(term, evictions));

@@ -19,10 +19,12 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
+import io.refloat.coordinator.time.EnginePace;
 import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
 import io.refloat.coordinator.world.WorldStorage;
+import io.refloat.environment.Timeouts;
 import io.refloat.environment.clock.ProcessClocks;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Transaction;
@@ -170,7 +172,8 @@ class LargeClusterTest {
     return new CoordinatorLeader(
         new Term(engine, outside, servers, storage, settings.timeouts()),
         settings,
-        new Timekeeping.Host(new ProcessClocks(outside), "c", List::of),
+        new Timekeeping.Host(
+            new ProcessClocks(outside), "c", new EnginePace(Timeouts.DEFAULT), List::of),
         List::of,
         topology,
         new FencePreparer(storage, topology, outside, settings.timeouts(), (_, _) -> {}),

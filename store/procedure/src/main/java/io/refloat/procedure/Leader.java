@@ -31,11 +31,19 @@ public interface Leader<S, C, E> {
   void perform(List<E> effects);
 
   /**
-   * How much is to go onto {@link View#clock} of the time that this process's clock has shown since
-   * the last call. That clock may leap, or run fast.
+   * The time that counts as passed.
+   *
+   * @param onClock goes onto {@link View#clock}
+   * @param forDeadlines also has what may have passed, so that nothing commits late
    */
-  default Duration believed(Duration passed) {
-    return passed;
+  record Believed(Duration onClock, Duration forDeadlines) {}
+
+  /**
+   * How much counts of the time that this process's clock has shown since the last call. That clock
+   * may leap, or run fast.
+   */
+  default Believed believed(Duration passed) {
+    return new Believed(passed, passed);
   }
 
   /** See {@link View#timeOfDay}. */

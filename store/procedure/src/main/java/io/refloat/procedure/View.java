@@ -10,7 +10,10 @@ public interface View<S> {
   /** The state, to be read only. */
   S state();
 
-  /** For how long there has been an active process, in all. It never goes back while one lasts. */
+  /**
+   * For how long there has been an active process, as far as that was {@linkplain Leader#believed
+   * believed}. It may stand still, but never goes back while one lasts.
+   */
   Duration clock();
 
   /** In microseconds since 1970, while the {@link Leader} has more than one clock's word for it. */

@@ -11,6 +11,7 @@ import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 
 /**
  * The cluster as a whole, for as long as this coordinator is active: a standby has no such series,
@@ -25,7 +26,7 @@ public final class ClusterMetrics {
   private final ReportedLoads loads;
   private final FailureDetector detector;
   private final LoadMetrics load;
-  private Duration nextReading = Duration.ZERO;
+  private OptionalLong readNanos = OptionalLong.empty();
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile int stuck;
 
@@ -38,14 +39,14 @@ public final class ClusterMetrics {
     this.load = new LoadMetrics(metrics, loads.ranking());
   }
 
-  /** Called often, on the core's thread. */
-  public void update(View<ClusterState> view) {
-    if (view.clock().compareTo(nextReading) >= 0) {
-      boolean first = nextReading.isZero();
+  /** Called often, on the core's thread, with this process's clock. The view's may stand still. */
+  public void update(View<ClusterState> view, long nanos) {
+    boolean first = readNanos.isEmpty();
+    if (first || nanos - readNanos.orElseThrow() >= READ_EVERY.toNanos()) {
       if (first && Availability.of(view.state(), detector).unconfirmedShards() > 0) {
         return; // a hopeful zero after each takeover would begin an alert's wait again
       }
-      nextReading = view.clock().plus(READ_EVERY);
+      readNanos = OptionalLong.of(nanos);
       status = StatusViews.status(view, 0, storage, loads, detector);
       stuck = view.stuck();
       load.update(view.state());

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.gc;
 
+import com.google.common.collect.Comparators;
 import io.refloat.coordinator.core.CallResult;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
 public final class UnreferencedFileScan {
   private static final Logger log = LoggerFactory.getLogger(UnreferencedFileScan.class);
   private static final Duration INTERVAL = Duration.ofMinutes(5);
+
+  /** The engine's clock may stand still just before a sweep is due. */
+  private static final Duration LEAST_REST = Duration.ofMinutes(1);
+
   private static final int PAGE = 4096;
   private static final int MOST_PER_SWEEP = 100_000;
 
@@ -36,10 +41,15 @@ public final class UnreferencedFileScan {
 
   /** Sweeps now and then, by the clock that runs on from term to term, so short terms sweep too. */
   public void schedule(Transaction<ClusterState, ClusterChange, Effect> transaction) {
+    schedule(transaction, Duration.ZERO);
+  }
+
+  private void schedule(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, Duration least) {
     long sinceLastDue = transaction.clock().toNanos() % INTERVAL.toNanos();
     transaction.after(
-        INTERVAL.minusNanos(sinceLastDue),
-        later -> sweep(later, StorageLayout.FOLDERS, this::schedule));
+        Comparators.max(least, INTERVAL.minusNanos(sinceLastDue)),
+        later -> sweep(later, StorageLayout.FOLDERS, done -> schedule(done, LEAST_REST)));
   }
 
   /** Sweeps the files of one epoch at once. */

@@ -49,11 +49,11 @@ final class ClusterClock {
   private final Timeouts timeouts;
   private final ClockLimits limits;
   private final ProcessClocks clocks;
+  private final String machine;
   private final AnchoredClock anchored;
   private final Ballot ballot;
   private final Electorate electorate;
   private final WallClockVote vote;
-  private final EnginePace pace;
   private TimeRecord latest;
   private volatile TimeRecord durable;
   private @Nullable ColdStart undecided;
@@ -68,13 +68,13 @@ final class ClusterClock {
   ClusterClock(
       ProcessClocks clocks, String machine, Timeouts timeouts, TimeRecord record, boolean trust) {
     this.clocks = clocks;
+    this.machine = machine;
     this.timeouts = timeouts;
     limits = ClockLimits.of(timeouts);
     anchored = new AnchoredClock(clocks, machine, limits, record.steps());
     ballot = new Ballot(limits);
     electorate = new Electorate(record, trust);
     vote = new WallClockVote(limits, electorate, record);
-    pace = new EnginePace(timeouts);
     latest = record;
     durable = record;
     decidedMicros = record.runningMicros();
@@ -86,8 +86,16 @@ final class ClusterClock {
     return anchored;
   }
 
-  EnginePace pace() {
-    return pace;
+  long decidedMicros() {
+    return decidedMicros;
+  }
+
+  /** Whether it is another machine's clock or, in a cluster of one machine, another process's. */
+  boolean isWitness(ClockReading reading) {
+    long process = reading.clocks().process();
+    return process != 0
+        && process != clocks.process()
+        && (electorate.machines() <= 1 || !reading.machine().equals(machine));
   }
 
   Electorate electorate() {
@@ -299,7 +307,6 @@ final class ClusterClock {
    * every other machine. That is how it looks to a fast clock, which must then make no cold start.
    */
   boolean isTooSlowToHear(Round round, List<ClockReading> readings, int storageNodesAsked) {
-    String machine = anchored.ownReading().machine();
     return readings.stream().filter(ClockReading::isStorage).count() < storageNodesAsked
         && readings.stream().allMatch(it -> it.machine().equals(machine))
         && clocks.monotonic() - round.asked().monotonic() > limits.lead();
@@ -382,7 +389,6 @@ final class ClusterClock {
     hasDecided = now.missed() == 0;
     decidedAt = now.monotonic();
     decidedMicros = now.running();
-    pace.decided(decidedMicros);
   }
 
   private Tally count(LocalClock.State now) {

@@ -1,43 +1,46 @@
 package io.refloat.coordinator.time;
 
-import com.google.common.collect.Comparators;
 import io.refloat.environment.Timeouts;
+import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.procedure.Leader;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 
 /**
- * Holds the procedure engine's clock to the running time, for which two machines vouch. Tokens,
- * snapshots for undo and the leases of loads all end by that clock. Used on the core's thread only.
+ * Holds the procedure engine's two clocks to what other machines confirm. They differ only while
+ * none does: deleting late is harmless, but committing late is not. Used on the core's thread only.
+ *
+ * <p>It outlasts a term. A coordinator that hears no server resigns every few seconds, and would
+ * otherwise get away with a little gain in each.
  */
-final class EnginePace {
-  private final Timeouts timeouts;
+public final class EnginePace {
+  private final PacedClock ofLog;
+  private final PacedClock ofDeadlines;
 
-  /** How much more the engine's clock has gained in this term than the running time. */
-  private Duration lead = Duration.ZERO;
-
-  private long decidedMicros;
-  private boolean isAhead;
-
-  EnginePace(Timeouts timeouts) {
-    this.timeouts = timeouts;
+  public EnginePace(Timeouts timeouts) {
+    ofLog = new PacedClock(timeouts, PacedClock.IfUnconfirmed.STOPS);
+    ofDeadlines = new PacedClock(timeouts, PacedClock.IfUnconfirmed.RUNS);
   }
 
-  /** A long time between two turns may be a leap. If it was a pause, it is made up for later. */
-  Duration believed(Duration passed) {
-    Duration believed = isAhead ? Duration.ZERO : Comparators.min(passed, timeouts.longestGrace());
-    if (lead.negated().compareTo(timeouts.clockSkew()) > 0) {
-      believed = lead.negated();
+  void beginTerm() {
+    ofLog.resume();
+    ofDeadlines.resume();
+  }
+
+  Leader.Believed believed(Duration passed) {
+    return new Leader.Believed(ofLog.advance(passed), ofDeadlines.advance(passed));
+  }
+
+  void decided(long runningMicros, boolean isSeconded) {
+    ofDeadlines.follow(runningMicros);
+    if (isSeconded) {
+      ofLog.follow(runningMicros);
+    } else {
+      ofLog.stopFollowing();
     }
-    lead = lead.plus(believed);
-    return believed;
   }
 
-  void decided(long runningMicros) {
-    lead =
-        decidedMicros == 0
-            ? Duration.ZERO
-            : lead.minus(runningMicros - decidedMicros, ChronoUnit.MICROS);
-    decidedMicros = runningMicros;
-    isAhead = lead.compareTo(timeouts.clockSkew()) > 0;
+  void witnessed(ProcessClocks.Values clocks) {
+    ofLog.witnessed(clocks);
+    ofDeadlines.witnessed(clocks);
   }
 }

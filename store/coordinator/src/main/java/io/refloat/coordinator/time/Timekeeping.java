@@ -24,6 +24,7 @@ import io.refloat.environment.clock.ClockReading;
 import io.refloat.environment.clock.LocalClock;
 import io.refloat.environment.clock.Peers;
 import io.refloat.environment.clock.ProcessClocks;
+import io.refloat.procedure.Leader;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.ClientClockService;
@@ -62,7 +63,8 @@ public final class Timekeeping {
    *
    * @param standbys the other coordinators that it has heard of
    */
-  public record Host(ProcessClocks clocks, String machine, Supplier<List<Address>> standbys) {
+  public record Host(
+      ProcessClocks clocks, String machine, EnginePace pace, Supplier<List<Address>> standbys) {
     /** What it shows while it keeps no time. */
     public ClockReport report() {
       return TimeWire.unanchored(machine, clocks);
@@ -92,6 +94,7 @@ public final class Timekeeping {
   private boolean isReadingMarks;
   private boolean isPollDue;
   private long polledNanos;
+  private long pacedNanos;
   private long storageAskedNanos;
 
   /** Does nothing until it is begun. */
@@ -101,6 +104,7 @@ public final class Timekeeping {
     this.host = host;
     this.trustClocks = trustClocks;
     loggedMarks = new LoggedMarks(term, it -> clock().logged(it));
+    host.pace().beginTerm();
   }
 
   public void begin(ClusterState state) {
@@ -111,12 +115,13 @@ public final class Timekeeping {
             new ServerClocks(host.machine(), state));
     state.readTimeFrom(clock()::confirmed);
     polledNanos = term.nanos() - term.timeouts().heartbeat().toNanos();
+    pacedNanos = term.nanos();
     askAllOfStorage();
   }
 
-  /** As {@link io.refloat.procedure.Leader#believed}. */
-  public Duration believed(Duration passed) {
-    return (begun == null ? new EnginePace(term.timeouts()) : clock().pace()).believed(passed);
+  /** As {@link Leader#believed}. */
+  public Leader.Believed believed(Duration passed) {
+    return host.pace().believed(passed);
   }
 
   /** The cluster's time, unless it is undecided or in doubt. */
@@ -129,6 +134,10 @@ public final class Timekeeping {
     if (servers().hasHeardAny()
         && (isPollDue || hasPassed(term.timeouts().heartbeat(), polledNanos))) {
       poll(isPollDue);
+    } else if (!servers().hasHeardAny() && hasPassed(term.timeouts().heartbeat(), pacedNanos)) {
+      pacedNanos = term.nanos();
+      term.storage().readClocks(ClockLimits.STORAGE_NODES_ASKED).forEach(this::voteWith);
+      askStandbys().forEach(this::voteWith);
     }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
     if (hasPassed(betweenAsks, storageAskedNanos)) {
@@ -139,6 +148,8 @@ public final class Timekeeping {
   /** Takes in the clocks of a living server, and returns what to answer it with. */
   public ClusterTime heard(ClusterState state, ServerState server, ClockReport report) {
     if (!report.hasClocks()) {
+      // One that shows no clock can confirm nothing, but its cluster is in use.
+      host.pace().witnessed(host.clocks().read());
       return ClusterTime.getDefaultInstance();
     }
     TimeSteps steps = state.time().steps();
@@ -203,7 +214,7 @@ public final class Timekeeping {
     var calls = new ArrayList<>(term.storage().readClocks(ClockLimits.STORAGE_NODES_ASKED));
     int ofStorage = calls.size();
     asked.forEach(it -> calls.add(ask(it.address(), HostingGrpc.getWitnessMethod())));
-    host.standbys().get().forEach(it -> calls.add(ask(it, MembershipGrpc.getWitnessMethod())));
+    calls.addAll(askStandbys());
     calls.forEach(this::voteWith);
     AnchoredClock anchored = clock().anchored();
     Peers peers = servers().peers();
@@ -218,7 +229,12 @@ public final class Timekeeping {
                     .post(
                         transaction -> {
                           if (result.isDecided()) {
-                            decided(transaction, round, answered(asked, result), isForNewcomers);
+                            decided(
+                                transaction,
+                                round,
+                                result,
+                                answered(asked, result),
+                                isForNewcomers);
                           } else if (calls.stream().allMatch(Timekeeping::isAnsweredOrRefused)
                               || !clock().isTooSlowToHear(round, result.readings(), ofStorage)) {
                             failed(transaction, round, result, answered(asked, result).keySet());
@@ -238,6 +254,7 @@ public final class Timekeeping {
   private void decided(
       Transaction<ClusterState, ClusterChange, Effect> transaction,
       ClusterClock.Round round,
+      ClockPoll.Result result,
       Map<ServerState, ClockReading> answers,
       boolean wasForNewcomers) {
     ClusterState state = transaction.state();
@@ -262,6 +279,10 @@ public final class Timekeeping {
     clock()
         .decided(round, Stakes.in(state), isStepComplete)
         .ifPresent(it -> record(transaction, it));
+    // A last machine that serves must go by its own clock, or no load's lease would end.
+    boolean isSeconded =
+        !answers.isEmpty() || result.readings().stream().anyMatch(clock()::isWitness);
+    host.pace().decided(clock().decidedMicros(), isSeconded);
     if (wasForNewcomers) {
       poll(isPollDue);
     }
@@ -295,6 +316,7 @@ public final class Timekeeping {
             coldStart -> {
               sharedAnchors = List.of();
               record(transaction, coldStart);
+              host.pace().decided(clock().decidedMicros(), false);
               servers().voidAnchors();
               answered.forEach(it -> servers().heard(it, false, false));
               poll(true);
@@ -383,14 +405,21 @@ public final class Timekeeping {
   }
 
   private void voteWith(CompletableFuture<ClockReading> call) {
+    call.thenAccept(it -> term.engine().post(_ -> takeIn(it)));
+  }
+
+  private void takeIn(ClockReading reading) {
     Duration ofStorage = usualBetweenAsks().plus(term.timeouts().call());
-    call.thenAccept(
-        it ->
-            term.engine()
-                .post(
-                    _ ->
-                        clock()
-                            .vote(it, it.isStorage() ? ofStorage : term.timeouts().clockSkew())));
+    clock().vote(reading, reading.isStorage() ? ofStorage : term.timeouts().clockSkew());
+    if (clock().isWitness(reading)) {
+      host.pace().witnessed(reading.clocks());
+    }
+  }
+
+  private List<CompletableFuture<ClockReading>> askStandbys() {
+    return host.standbys().get().stream()
+        .map(it -> ask(it, MembershipGrpc.getWitnessMethod()))
+        .toList();
   }
 
   private CompletableFuture<ClockReading> ask(

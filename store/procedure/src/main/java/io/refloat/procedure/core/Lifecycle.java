@@ -154,6 +154,7 @@ final class Lifecycle<S, C, E> {
   private RunningProcedure<S, C, E> admit(Progress progress, Definition<S, C, E> definition) {
     RunningProcedure<S, C, E> run = scheduler.add(progress, definition);
     if (progress.submitted().deadline() != EngineState.NEVER) {
+      agenda.credit.start(progress.submitted());
       watchDeadline(run, Duration.ZERO);
     }
     return run;
@@ -299,6 +300,7 @@ final class Lifecycle<S, C, E> {
     String description = definition.description() + (run.remark.isEmpty() ? "" : "; " + run.remark);
     recorder.record(new Ended(run.id(), definition.kind(), description, agenda.wallMicros()));
     run.ended = true;
+    agenda.credit.end(run.progress.submitted());
     scheduler.remove(run);
     onEnd.accept(run.id());
   }

@@ -36,12 +36,17 @@ public final class ProcedureExecutor<S, C, E> {
   private final Transaction<S, C, E> transaction;
 
   /** Takes over a ledger that holds all of the log, and resumes its procedures. */
-  public ProcedureExecutor(EngineState<S, C, E> ledger, Leader<S, C, E> leader, BugReporter bugs) {
+  public ProcedureExecutor(
+      EngineState<S, C, E> ledger,
+      Leader<S, C, E> leader,
+      DeadlineCredit credit,
+      BugReporter bugs) {
+    credit.beginTerm();
     this.ledger = ledger;
     this.leader = leader;
     this.bugs = bugs;
     this.recorder = new Recorder<>(ledger, sleepers);
-    this.agenda = new TaskQueue(ledger, sleepers, leader);
+    this.agenda = new TaskQueue(ledger, sleepers, leader, credit);
     this.lifecycle = new Lifecycle<>(ledger, recorder, scheduler, agenda, bugs, this::ended);
     this.transaction = new OpenTransaction<>(this);
     ledger.live().forEach(lifecycle::resume);

@@ -23,6 +23,7 @@ final class TaskQueue {
   private final WaitSet sleepers;
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Leader<?, ?, ?> leader;
+  final DeadlineCredit credit;
   private final ProcedureId firstOwn;
 
   /** This process's own, by which it waits. The ledger's gains only what the leader believes. */
@@ -34,25 +35,35 @@ final class TaskQueue {
   /** As of the last {@link #setTime}, at which the ledger's clock took in the same news. */
   private OptionalLong timeOfTurn = OptionalLong.empty();
 
-  TaskQueue(EngineState<?, ?, ?> ledger, WaitSet sleepers, Leader<?, ?, ?> leader) {
+  TaskQueue(
+      EngineState<?, ?, ?> ledger,
+      WaitSet sleepers,
+      Leader<?, ?, ?> leader,
+      DeadlineCredit credit) {
+    this.credit = credit;
     this.leader = leader;
     this.firstOwn = ledger.nextId();
     this.clock = ledger.clock();
-    this.timeKnownAt = clock;
     this.ledger = ledger;
+    this.timeKnownAt = deadlineClock();
     this.sleepers = sleepers;
   }
 
   void setTime(long clock, long wallMicros) {
     this.wallMicros = wallMicros;
-    ledger.advanceClock(
-        ledger.clock() + leader.believed(Duration.ofNanos(clock - this.clock)).toNanos());
+    Leader.Believed passed = leader.believed(Duration.ofNanos(clock - this.clock));
+    ledger.advanceClock(ledger.clock() + passed.onClock().toNanos());
+    credit.add(passed.forDeadlines().minus(passed.onClock()));
     this.clock = clock;
     timeOfTurn = timeOfDay();
     if (timeOfTurn.isPresent()) {
-      timeKnownAt = ledger.clock();
+      timeKnownAt = deadlineClock();
     }
     sleepers.wakeDue(clock);
+  }
+
+  private long deadlineClock() {
+    return ledger.clock() + credit.total().toNanos();
   }
 
   long wallMicros() {
@@ -65,7 +76,7 @@ final class TaskQueue {
 
   /** The time of day or, once that has been unknown for too long to wait for, the wall clock. */
   OptionalLong bestTimeOfDay() {
-    return timeOfTurn.isEmpty() && ledger.clock() - timeKnownAt > WAIT_FOR_TIME.toNanos()
+    return timeOfTurn.isEmpty() && deadlineClock() - timeKnownAt > WAIT_FOR_TIME.toNanos()
         ? OptionalLong.of(wallMicros)
         : timeOfTurn;
   }
@@ -75,7 +86,7 @@ final class TaskQueue {
    * of an earlier process, since which the ledger's clock has stood still.
    */
   Duration timeLeft(Submitted submitted) {
-    var left = Duration.ofNanos(submitted.deadline() - ledger.clock());
+    var left = Duration.ofNanos(submitted.deadline() - ledger.clock()).minus(credit.of(submitted));
     boolean isDated = submitted.dueMicros() != 0 && submitted.id().compareTo(firstOwn) < 0;
     OptionalLong now = isDated ? bestTimeOfDay() : OptionalLong.empty();
     if (now.isEmpty()) {

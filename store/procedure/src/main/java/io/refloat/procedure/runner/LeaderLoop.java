@@ -6,6 +6,7 @@ import io.refloat.environment.Signal;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.core.DeadlineCredit;
 import io.refloat.procedure.core.ProcedureExecutor;
 import io.refloat.procedure.core.StateLostException;
 import io.refloat.storage.StorageException;
@@ -73,14 +74,15 @@ final class LeaderLoop<S, C, E> {
   }
 
   /** Returns when the generation is over. {@code onActive} is called once the leader has begun. */
-  void run(Consumer<Engine<S, C, E>> onActive, Runnable onInactive) throws InterruptedException {
+  void run(DeadlineCredit credit, Consumer<Engine<S, C, E>> onActive, Runnable onInactive)
+      throws InterruptedException {
     String ending = "its process is stopping";
     try (probe;
         snapshotter;
         rescue) {
       var core =
           new ProcedureExecutor<>(
-              claim.ledger(), leader, (where, bug) -> log.error("A bug in {}", where, bug));
+              claim.ledger(), leader, credit, (where, bug) -> log.error("A bug in {}", where, bug));
       ending = serve(core, onActive);
       handOver(core);
       log.info("Generation {} has resigned: {}", claim.generation(), ending);

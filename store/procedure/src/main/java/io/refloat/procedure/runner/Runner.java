@@ -5,6 +5,7 @@ import io.refloat.procedure.Domain;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.NotActiveException;
+import io.refloat.procedure.core.DeadlineCredit;
 import io.refloat.procedure.log.DamagedLogException;
 import io.refloat.procedure.log.ProcedureLogPosition;
 import io.refloat.procedure.log.ProcedureStore;
@@ -27,6 +28,7 @@ public final class Runner<S, C, E> implements AutoCloseable {
   private final Context<S, C, E> context;
   private final Function<Engine<S, C, E>, Leader<S, C, E>> leaders;
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+  private final DeadlineCredit credit = new DeadlineCredit();
   private final Thread thread;
   private volatile Standby<S, C, E> standby;
   private volatile CompletableFuture<Engine<S, C, E>> active = new CompletableFuture<>();
@@ -159,7 +161,8 @@ public final class Runner<S, C, E> implements AutoCloseable {
 
   private void lead(Claim<S, C, E> claim) throws InterruptedException {
     try (LogWriter _ = claim.log()) {
-      new LeaderLoop<>(context, claim, leaders).run(this::becameActive, this::becameStandby);
+      new LeaderLoop<>(context, claim, leaders)
+          .run(credit, this::becameActive, this::becameStandby);
     }
   }
 

@@ -5,6 +5,7 @@ import io.refloat.procedure.Engine;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.View;
 import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.core.DeadlineCredit;
 import io.refloat.procedure.core.ProcedureExecutor;
 import io.refloat.procedure.core.StateLostException;
 import io.refloat.procedure.runner.Inbox;
@@ -41,7 +42,7 @@ public final class Rig<S, C, E> {
     final EngineState<S, C, E> ledger = readBack();
     final Leader<S, C, E> leader = leaders.apply(inbox);
     final ProcedureExecutor<S, C, E> core =
-        new ProcedureExecutor<>(ledger, leader, (_, bug) -> bugs.add(bug));
+        new ProcedureExecutor<>(ledger, leader, new DeadlineCredit(), (_, bug) -> bugs.add(bug));
     boolean begun;
     long clock = ledger.clock();
 

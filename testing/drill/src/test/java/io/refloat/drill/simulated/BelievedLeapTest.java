@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leap of one machine's clocks must not pass for time. */
 class BelievedLeapTest {
@@ -76,8 +78,9 @@ class BelievedLeapTest {
         });
   }
 
-  @Test
-  void aStandbyThatIsLeftAloneDoesNotTakeItsLeapForTime() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyThatIsLeftAloneDoesNotTakeItsLeapForTime(boolean wallLeapsToo) {
     Simulation.run(
         1,
         simulation -> {
@@ -97,6 +100,9 @@ class BelievedLeapTest {
           driver.sleep(WHILE);
 
           standby.processes().forEach(it -> it.leap(LEAP));
+          if (!wallLeapsToo) {
+            standby.processes().forEach(it -> it.jumpClock(LEAP.negated()));
+          }
           machines.all.getLast().cutPower();
           driver.sleep(WHILE);
 

@@ -150,7 +150,6 @@ class DeletionByTimeTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "PC5", failsWith = "[the undo]")
   void norDoesItThenDeleteAnUndo() {
     run(
         it -> {
@@ -162,7 +161,6 @@ class DeletionByTimeTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "PC6", failsWith = "[the operation]")
   void orForgetAToken() {
     run(
         it -> {
@@ -171,6 +169,43 @@ class DeletionByTimeTest extends SnapshotTestCase {
           gainADayWithNoServer(it);
 
           assertThat(it.run(truncation)).as("the operation").isEqualTo(id);
+        });
+  }
+
+  @Test
+  void deadlinesAndDeletionsGoOnOnceTheServersAreBack() {
+    run(
+        it -> {
+          gainADayWithNoServer(it);
+          long id = it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(20)));
+          it.cluster().sleep(Duration.ofSeconds(19));
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.RUNNING);
+          it.cluster().sleep(Duration.ofSeconds(2));
+          assertThat(it.admin().operation(id).getState()).isEqualTo(State.ROLLED_BACK);
+
+          it.run(dropTable("t"));
+          it.cluster().simulation.skip(Duration.ofHours(25));
+          it.cluster().await("the undo has gone", () -> it.admin().snapshots().isEmpty());
+        });
+  }
+
+  @Test
+  void aSoundClockPassesDeadlinesOnTimeWithNoServerAndAcrossTheirReturn() {
+    run(
+        it -> {
+          List<String> servers = it.cluster().liveServers();
+          servers.forEach(it.cluster()::kill);
+          it.cluster().sleep(Duration.ofMinutes(2));
+          for (List<String> returning : List.of(List.<String>of(), servers)) {
+            long id = it.admin().submit(holdTable("t").withDeadline(Duration.ofSeconds(60)));
+            it.cluster().sleep(Duration.ofSeconds(30));
+            returning.forEach(name -> it.cluster().startServer(name, it.cluster().storage));
+            it.cluster().sleep(Duration.ofSeconds(29));
+            assertThat(it.admin().operation(id).getReason()).isEmpty();
+            // It keeps resigning, and the time between two terms does not shorten a hold.
+            it.cluster().sleep(Duration.ofSeconds(13));
+            assertThat(it.admin().operation(id).getState()).isEqualTo(State.ROLLED_BACK);
+          }
         });
   }
 
