@@ -217,13 +217,14 @@ public final class Shard {
 
   /** That of one row, which is above every one that had been picked for it. May read the row. */
   public long timestampForLoad(LoadTimestamp picked, byte[] row) {
-    if (!picked.dependsOnRow()) {
-      return picked.micros();
-    }
-    var lead = new TimestampPicker.Lead(picked.micros(), picked.floorMicros());
-    var reader = new ReadSet.Reader(contents, inFlight::durableThrough);
-    long floor = unhurried(scope -> reader.rowFloor(row, horizons.expiry(), lead, scope));
-    return floor < picked.micros() ? picked.micros() : host.schema().nextAbove(floor);
+    return picked.dependsOnRow()
+        ? unhurried(scope -> writes.timestampForLoad(picked, row, scope))
+        : picked.micros();
+  }
+
+  /** True once later owners too will keep clear of the timestamps that loads have got so far. */
+  public CompletableFuture<Boolean> confirmLoadTimestamps() {
+    return writes.confirmLoadTimestamps();
   }
 
   /** Where it would best be split for its size. Reads some blocks of each file's index. */

@@ -86,10 +86,11 @@ final class TimestampPicker {
     Picked next;
     if (byRow && change.needsPickedTimestamp()) {
       ByteBuffer row = ByteBuffer.wrap(change.row());
+      // The one just above a row is left to a load, of which this owner may know nothing.
       Picked found =
           rowFloor >= schema.roundedDown(floor)
               ? last
-              : Picked.earlier(rowFloor < nowMicros ? -1 : rowFloor);
+              : Picked.earlier(rowFloor < nowMicros ? -1 : schema.nextAbove(rowFloor));
       next = Objects.requireNonNullElse(lastOfRow.remove(row), found).next(schema, nowMicros);
       lastOfRow.put(row, next);
       if (lastOfRow.size() > ROWS_REMEMBERED) {
@@ -110,6 +111,15 @@ final class TimestampPicker {
     // replaced.
     history.notePicked(micros);
     return new LoadTimestamp(rows, micros, floor);
+  }
+
+  /** For a load's cells in a row that is not below the load's own timestamp. */
+  long pickForLoadedRow(byte[] row, Schema schema, long rowFloor) {
+    long micros = schema.nextAbove(rowFloor);
+    lastOfRow.computeIfPresent(
+        ByteBuffer.wrap(row), (_, last) -> Picked.earlier(Math.max(last.micros(), micros)));
+    history.notePicked(micros);
+    return micros;
   }
 
   private boolean isFloorAheadOf(long nowMicros) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +226,7 @@ final class WritePath {
   private CompletableFuture<Outcome> writeUnderLock(Change change, Source source, ReadScope scope) {
     lockSoon(scope);
     try {
-      if (stopped || inFlight.isAbandoned()) {
+      if (takesNoEdits()) {
         return CompletableFuture.completedFuture(new Outcome.NotServing());
       }
       check(change);
@@ -395,9 +396,57 @@ final class WritePath {
   }
 
   LoadTimestamp timestampForLoad() {
+    return locked(
+        () -> {
+          long floor = history.pickedTimestamp();
+          LoadTimestamp picked = timestamps.pickForLoad(range, host.schema(), host.stampMicros());
+          logFloorIfRaised(floor, range.start());
+          return picked;
+        });
+  }
+
+  /** As {@link #allDurable}, but false too if the shard has stopped logging. */
+  CompletableFuture<Boolean> confirmLoadTimestamps() {
+    return locked(() -> takesNoEdits() ? CompletableFuture.completedFuture(false) : allDurable());
+  }
+
+  /** The row is claimed, so that no put comes between its search and the pick. */
+  long timestampForLoad(LoadTimestamp picked, byte[] row, ReadScope scope) {
+    return claims.whileClaimed(row, scope, () -> stampClaimed(picked.micros(), row, scope));
+  }
+
+  private long stampClaimed(long ofLoad, byte[] row, ReadScope scope) {
+    var lead = new TimestampPicker.Lead(ofLoad, Math.max(ofLoad, locked(history::pickedTimestamp)));
+    long rowFloor = reader.rowFloor(row, horizons.expiry(), lead, scope);
+    if (rowFloor < ofLoad) {
+      return ofLoad;
+    }
+    return locked(
+        () -> {
+          long floor = history.pickedTimestamp();
+          long micros = timestamps.pickForLoadedRow(row, host.schema(), rowFloor);
+          logFloorIfRaised(floor, row);
+          return micros;
+        });
+  }
+
+  /** The next owner must not give a put what a load has got. The past is safe without that. */
+  private void logFloorIfRaised(long before, byte[] row) {
+    long floor = history.pickedTimestamp();
+    if (floor > Math.max(before, host.stampMicros()) && !takesNoEdits()) {
+      EditHeader header = EditHeader.reserving(floor);
+      append(header.encodeAlone(row, nextSequence()), header);
+    }
+  }
+
+  private boolean takesNoEdits() {
+    return stopped || inFlight.isAbandoned();
+  }
+
+  private <T> T locked(Supplier<T> work) {
     lock.lock();
     try {
-      return timestamps.pickForLoad(range, host.schema(), host.stampMicros());
+      return work.get();
     } finally {
       lock.unlock();
     }
@@ -418,7 +467,7 @@ final class WritePath {
   private final class HorizonEdits implements HorizonKeeper.Edits {
     @Override
     public boolean isStopped() {
-      return stopped || inFlight.isAbandoned();
+      return takesNoEdits();
     }
 
     @Override

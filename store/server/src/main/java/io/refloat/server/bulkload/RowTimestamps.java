@@ -1,11 +1,13 @@
 package io.refloat.server.bulkload;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.shard.Shard;
 import io.refloat.shard.model.LoadTimestamp;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 
 /** Gives the rows of one file the timestamp of their cells that have none. Not thread-safe. */
 final class RowTimestamps {
@@ -14,6 +16,7 @@ final class RowTimestamps {
   private final LoadTimestamp proposed;
   private byte[] lastRow = {};
   private long lastMicros = -1;
+  private boolean hasReadRows;
 
   /**
    * @param settled the first that has a row counts. Below cluster version 9 there are none
@@ -29,19 +32,38 @@ final class RowTimestamps {
       LoadTimestamp picked =
           settled.stream().filter(it -> it.rows().contains(row)).findFirst().orElse(proposed);
       lastMicros =
-          picked.dependsOnRow() ? serving().timestampForLoad(picked, row) : picked.micros();
+          picked.dependsOnRow() ? serving(hosted).timestampForLoad(picked, row) : picked.micros();
+      hasReadRows |= picked.dependsOnRow();
       lastRow = row;
     }
     return lastMicros;
   }
 
-  private Shard serving() {
+  /** Returns once no put can get what the rows have got. */
+  void confirm() throws InterruptedException, ExecutionException {
+    if (hasReadRows) {
+      confirm(hosted);
+    }
+  }
+
+  /** The same for all that this shard has picked for loads. */
+  static void confirm(HostedShard hosted) throws InterruptedException, ExecutionException {
+    if (!serving(hosted).confirmLoadTimestamps().get()) {
+      throw closed();
+    }
+  }
+
+  private static Shard serving(HostedShard hosted) {
     Shard shard = hosted.serving();
     if (shard == null) {
-      throw Status.UNAVAILABLE
-          .withDescription("the shard is no longer open here")
-          .asRuntimeException();
+      throw closed();
     }
     return shard;
+  }
+
+  private static StatusRuntimeException closed() {
+    return Status.UNAVAILABLE
+        .withDescription("the shard is no longer open here")
+        .asRuntimeException();
   }
 }

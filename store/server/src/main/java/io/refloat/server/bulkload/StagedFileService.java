@@ -173,7 +173,7 @@ public final class StagedFileService {
       var times = new StagedCells.Times(timestamps::of, now, request.getWallMicros());
       // The load is judged by its own schema, of which this server may not have heard yet.
       Schema schema = ControlWire.decodeSchema(load.getSchema(), clock.expiry());
-      return new StagedFileWriter(storage, path, schema, hosted.range(), times);
+      return new StagedFileWriter(storage, path, schema, hosted.range(), times, timestamps);
     } catch (RuntimeException e) {
       room.release();
       throw e;
@@ -183,6 +183,7 @@ public final class StagedFileService {
   /** The coordinator keeps the first timestamp that is proposed for each row of a load. */
   private RowTimestamps settle(long load, HostedShard hosted, LoadTimestamp own)
       throws InterruptedException, ExecutionException {
+    RowTimestamps.confirm(hosted);
     var request = RenewLoadRequest.newBuilder().setLoad(load);
     request
         .getProposedBuilder()

@@ -10,6 +10,7 @@ import io.refloat.shard.model.Schema;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.util.concurrent.ExecutionException;
 
 /** One file of a bulk load, while it is being written. For one thread at a time. */
 final class StagedFileWriter implements AutoCloseable {
@@ -23,13 +24,16 @@ final class StagedFileWriter implements AutoCloseable {
   private final FileWriter file;
   private final SortedFileWriter writer;
   private final StagedCells cells;
+  private final RowTimestamps timestamps;
 
   StagedFileWriter(
       SharedStorage storage,
       StoragePath path,
       Schema schema,
       KeyRange shardRange,
-      StagedCells.Times times) {
+      StagedCells.Times times,
+      RowTimestamps timestamps) {
+    this.timestamps = timestamps;
     this.path = path;
     file = storage.createFile(path);
     writer = new SortedFileWriter(file::write, LAYOUT);
@@ -40,7 +44,8 @@ final class StagedFileWriter implements AutoCloseable {
     cells.addAll(chunk);
   }
 
-  FileRef commit() {
+  FileRef commit() throws InterruptedException, ExecutionException {
+    timestamps.confirm();
     KeyRange rows = cells.finish();
     long bytes = writer.finish(LoadedFiles.checkpoint(cells.pickedTimestamp()));
     return new FileRef(path, bytes, rows, file.commit());

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cell with a true timestamp lasts under a limit that comes later, though the cluster is ahead.
@@ -210,48 +212,99 @@ class LaggingWritersTest {
   }
 
   @Test
-  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
   void aLoadAndAPutInARowThatWasStampedAheadAreBothKept() {
     run(
         Duration.ZERO,
         cluster -> {
-          stampARowAhead(cluster);
+          stampRowsAhead(cluster, "r");
 
           assertBothAreKeptOfALoadAndAPut(cluster, () -> {});
         });
   }
 
   @Test
-  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
   void soTheyAreIfItIsOnlySecondsAheadAndItsShardMoves() {
-    Simulation.run(
-        1,
-        simulation -> {
-          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
-          stampARowAhead(cluster);
-          long lead =
-              versions(cluster).getFirst().timestampMicros()
-                  - cluster.simulation.driver().wallMicros();
-          cluster.simulation.skip(Duration.ofMillis(lead / 1_000).minusMinutes(1));
-          cluster.sleep(ofSeconds(54));
-          String owner =
-              requireNonNull(cluster.machines.client.admin().shards("t").getFirst().server())
-                  .getName();
+    runSecondsAhead(
+        cluster -> {
+          String owner = ownerOf(cluster);
           var next =
               cluster.machines.all.stream()
                   .filter(it -> !it.toString().equals(owner))
                   .findFirst()
                   .orElseThrow();
-
           assertBothAreKeptOfALoadAndAPut(cluster, () -> cluster.moveTo(next));
         });
   }
 
-  private static void stampARowAhead(Cluster cluster) throws InterruptedException {
+  @Test
+  void orItsServerRestarts() {
+    runSecondsAhead(
+        cluster -> assertBothAreKeptOfALoadAndAPut(cluster, () -> restartOwner(cluster)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orAnotherRowIsFurtherAhead(boolean restarts) {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          stampRowsAhead(cluster, "r", "s");
+          assertBothAreKeptOfALoadAndAPut(
+              cluster, restarts ? () -> restartOwner(cluster) : () -> {});
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO2", failsWith = "[the versions of the cell]")
+  void twoLoadsThatAreStagedAtOnceInSuchARowAreBothKept() {
+    run(
+        Duration.ZERO,
+        cluster -> {
+          stampRowsAhead(cluster, "r");
+          try (BulkLoad first = cluster.machines.client.beginBulkLoad("t");
+              BulkLoad second = cluster.machines.client.beginBulkLoad("t")) {
+            first.put("r", "f", "q", "first").writeFiles();
+            second.put("r", "f", "q", "second").commit();
+            first.commit();
+          }
+          assertThat(versions(cluster)).as("the versions of the cell").hasSize(3);
+        });
+  }
+
+  private static String ownerOf(Cluster cluster) {
+    return requireNonNull(cluster.machines.client.admin().shards("t").getFirst().server())
+        .getName();
+  }
+
+  private static void restartOwner(Cluster cluster) {
+    String owner = ownerOf(cluster);
+    cluster.machines.all.stream()
+        .filter(it -> it.toString().equals(owner))
+        .forEach(it -> it.restartServer());
+  }
+
+  private static void runSecondsAhead(RunningTimeTest.Script script) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new Cluster(simulation, new Machines(simulation, 3), Duration.ZERO);
+          stampRowsAhead(cluster, "r");
+          long lead =
+              versions(cluster).getFirst().timestampMicros()
+                  - cluster.simulation.driver().wallMicros();
+          cluster.simulation.skip(Duration.ofMillis(lead / 1_000).minusMinutes(1));
+          cluster.sleep(ofSeconds(54));
+          script.run(cluster);
+        });
+  }
+
+  private static void stampRowsAhead(Cluster cluster, String... rows) throws InterruptedException {
     var families = List.of(Family.named("f").withMaxVersions(10));
     cluster.machines.client.admin().run(OperationRequest.alterTable("t", families, List.of()));
     runAhead(cluster);
-    cluster.table.write(RowChange.of("r").put("f", "q", "ahead"));
+    for (String row : rows) {
+      cluster.table.write(RowChange.of(row).put("f", "q", "ahead"));
+    }
     cluster.setClocks(Duration.ZERO);
     cluster.sleep(ofMinutes(5));
   }
