@@ -76,7 +76,7 @@ These have the most to teach:
 | CN7 | [A write to a table that had been made again was told that it was dropped](write-to-a-new-table-not-found.md) | fixed in part |
 | TO1 | [The default timeout ends before the slowest recovery](default-timeout-ends-before-the-slowest-recovery.md) | open |
 | PC24 | [Undo snapshots took the whole allowance for handed-over edits](undos-took-the-allowance-for-handovers.md) | fixed for splits, merges and moves; the rest is RV4 |
-| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 and CO18 are open |
+| CO17, CO18, CO16, BP1 | [After a takeover on full disks, a drop made no room](takeover-kept-disks-full.md) | CO17 is open |
 | N44, K28 | [One certificate could not be revoked](one-certificate-cannot-be-revoked.md) | N44 is open |
 | CO2 | [A load replaced the versions of an earlier one](two-loads-shared-a-millisecond.md) | fixed in part |
 | PC2, PC5, PC6 | [One coordinator's clock deleted snapshots and forgot tokens](one-clock-deleted-snapshots-and-tokens.md) | fixed in part |

@@ -1,6 +1,6 @@
 # After a takeover on full disks, a drop made no room
 
-Id: CO16, CO17, CO18. Status: CO16 is fixed, and [the others](#what-is-left) are open.
+Id: CO16, CO17, CO18. Status: CO16 and CO18 are fixed, and [CO17](#what-is-left) is open.
 
 Found by: an independent test of the core at `99824313`, on real processes, and the promises' scenario `full`.
 
@@ -36,12 +36,24 @@ Two tests demanded the guess, and [were replaced](../changed-checks.md).
 
 ## Cost
 
-Version 10 has a new change, and format 16 of the coordinator's snapshot. Below version 10 nothing is logged, so a takeover after the node's return ends the half hour.
-An absence that begins and ends while no coordinator runs excuses nothing. Nor does a late DataNode whose rack is back, if HDFS has copied all its blocks before a coordinator looks.
+Version 10 has a new change, and format 16 of the coordinator's snapshot. The fix also caused CO18.
+
+## An absence that no coordinator saw
+
+An independent reader of the fix found CO18. An absence that began and ended while no coordinator ran excused nothing, so the undo went at once. Below version 10, where nothing is logged, any takeover after the node's return did the same.
+
+A successor that finds the shortage worse than recorded now presumes an absence, until a server rules that out. Each heartbeat says what shortage the server sees, and how much of it came while nodes were away or the server was not looking (`ShortageWitness`). So a plain takeover still lets a drop make room.
+
+| option | why not |
+|---|---|
+| Excuse only when a server reports an absence | The undo is lost if the servers have restarted too, or report late |
+| Presume an absence on disks that were recorded as full with no excuse | Tried, and `FullStorageTest.aServerIsRecoveredAndEverythingRestartedWithNoRoomAtAll` failed. Undo was to give way there already |
+
+Tests: `UndoAndRoomTest.anAbsenceThatNoCoordinatorSawSparesTheUndoToo` was seen to fail without the fix. The two after it have no witness, and a witness that saw no absence.
+
+Cost: two fields in a heartbeat, and no stored format. If disks fill with no coordinator to record it, and no server that saw it still runs, a plain drop makes no room for half an hour. Below version 10 that follows any restart of the whole cluster amid a shortage. It is listed with CO17.
 
 ## What is left
 
 CO17, which the developers found by reading, is open. A real absence of seconds earns the whole half hour, though repair has copied nothing. Storage would have to say whether it has given the node up. That has not been tried.
 `aDropMakesRoomThoughANodeWasAway…` is the expected failure.
-
-An independent reader of the fix pointed out that the first two costs above break the manual's half hour. That is CO18, with `anAbsenceThatNoCoordinatorSaw…`. A storage that remembered its repairs would cure both.

@@ -94,7 +94,7 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | A restart beside a load of 250,000 files is slow | [Fixed](../bugs/large-loads-outgrew-the-coordinator.md) |
 | Splits multiply a load's files | [Fixed](../bugs/large-loads-outgrew-the-coordinator.md) |
 | A pause of every coordinator abandons a live load | [Fixed](../bugs/one-clock-deleted-snapshots-and-tokens.md). `BulkLoadTest` now tries pauses of up to five minutes |
-| Restores at the same time pass the limit on snapshots | Untried |
+| Restores at the same time pass the limit on snapshots | True by reading, and not run: `SnapshotImport.admit` reserves nothing. Each restore fits alone, and its snapshot lasts only from the end of its copy until its table is made. Meanwhile undo gives way, as the manual says |
 | A late cancel leaves a complete backup | [Fixed](../bugs/one-trouble-stopped-a-backup.md) |
 | A slow clock behind a shared proxy | Untried. It is a form of [N16](../bugs/slow-writer-holds-up-a-later-limit.md). The other leads that this test repeated have their own rows |
 
@@ -125,7 +125,7 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | A load of two rows pauses all shards between them | [Fixed in part](../bugs/truncation-pauses-busy-shards.md) |
 | Replaying a large load is quadratic | [Fixed](../bugs/large-loads-outgrew-the-coordinator.md) |
 | Long keys weigh more than is counted | [Fixed](../bugs/long-keys-filled-the-coordinators-heap.md) |
-| A commit that was rolled back cannot be tried again | Untried |
+| A commit that was rolled back cannot be tried again | True by reading, and not run. It breaks no promise: the load has one token, so a repeated `commit` tells the same true outcome. A new token for each try would let another process's repeat deny a load that is attached |
 | Steps of the time age a snapshot's cells early | Breaks no promise. The limits on age only choose which old lines of the time are merged, and a merger can only make expiry later |
 | One row that is ahead puts a whole load ahead | [Fixed](../bugs/load-took-the-floor-of-its-shard.md) |
 | An interrupted export leaves its clone | [Fixed](../bugs/interrupted-export-left-its-clone.md) |

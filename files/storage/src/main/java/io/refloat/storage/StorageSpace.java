@@ -1,5 +1,7 @@
 package io.refloat.storage;
 
+import java.time.Duration;
+
 /**
  * How much room shared storage has. It gives up what it can do in steps, so that whatever frees
  * space still has some to work in.
@@ -18,6 +20,12 @@ public record StorageSpace(
 
   /** A file of up to this size may still be written when storage is {@link Level#EXHAUSTED}. */
   public static final long SMALL_FILE_BYTES = 1 << 20;
+
+  /** For how long a node's absence excuses a shortage. Enough for a machine to restart. */
+  public static final Duration GRACE = Duration.ofMinutes(30);
+
+  /** Good news counts once it has lasted so long, since copies under way have yet to take room. */
+  public static final Duration SETTLING = Duration.ofSeconds(15);
 
   /** From best to worst. */
   public enum Level {
@@ -43,6 +51,15 @@ public record StorageSpace(
   /** Whether so little is left that servers keep their logs short. */
   public boolean isShort() {
     return unflushedBytes != AMPLE.unflushedBytes;
+  }
+
+  /** From 0 for ample room, through short and full, to 3 for exhausted. Heartbeats carry it. */
+  public int severity() {
+    return switch (level) {
+      case AVAILABLE -> isShort() ? 1 : 0;
+      case FULL -> 2;
+      case EXHAUSTED -> 3;
+    };
   }
 
   /** Whether new data should be refused. */

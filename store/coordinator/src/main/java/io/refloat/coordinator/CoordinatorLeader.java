@@ -129,7 +129,9 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     receipts = new ReceiptChecker(term);
     deadLogs = new WalFencer(term, assignments.reassigner(), loads, receipts);
-    membership = new MembershipService(term.engine(), detector, evictions, loads, time, lost);
+    membership =
+        new MembershipService(
+            term.engine(), detector, evictions, loads, time, lost, undoExpiry::heard);
     checks =
         new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp, receipts.claims());
     admin =

@@ -120,7 +120,8 @@ class ExcessTest {
                     new ProcessClocks(node), "c", new EnginePace(Timeouts.DEFAULT), List::of),
                 false,
                 (_, _) -> {}),
-            new LostAssignments(term, evictions));
+            new LostAssignments(term, evictions),
+            _ -> {});
 
     assertThat(
             IntStream.range(0, 100_000)

@@ -185,6 +185,7 @@ final class Incarnation {
             host,
             shards,
             probe,
+            upkeep::space,
             process.network().version(),
             process.witnesses(),
             settings.timeouts());

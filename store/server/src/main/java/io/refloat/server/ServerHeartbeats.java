@@ -18,10 +18,12 @@ import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.HostingContext;
 import io.refloat.server.lifecycle.Witnesses;
 import io.refloat.storage.StorageProbe;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
@@ -35,6 +37,8 @@ final class ServerHeartbeats {
   private final HostingContext host;
   private final HostedShards shards;
   private final StorageProbe probe;
+  private final Supplier<StorageSpace> space;
+  private final ShortageWitness shortage = new ShortageWitness();
   private final VersionGate version;
   private final Witnesses witnesses;
   private final Environment environment;
@@ -50,6 +54,7 @@ final class ServerHeartbeats {
       HostingContext host,
       HostedShards shards,
       StorageProbe probe,
+      Supplier<StorageSpace> space,
       VersionGate version,
       Witnesses witnesses,
       Timeouts timeouts) {
@@ -59,6 +64,7 @@ final class ServerHeartbeats {
     this.host = host;
     this.shards = shards;
     this.probe = probe;
+    this.space = space;
     this.witnesses = witnesses;
     this.timeouts = timeouts;
     this.environment = host.lifetime().environment();
@@ -90,6 +96,7 @@ final class ServerHeartbeats {
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
+      reportShortage(request);
       if (beat % Limits.BEATS_PER_LOAD_REPORT == 0) {
         // Elsewhere, since it takes locks that busy requests hold.
         environment.start("measure-loads", () -> loads.set(measureLoads()));
@@ -122,6 +129,14 @@ final class ServerHeartbeats {
       }
       overslept = environment.since(asleepNanos).minus(pause);
     }
+  }
+
+  private void reportShortage(HeartbeatRequest.Builder request) {
+    StorageSpace seen = space.get();
+    var now = Duration.ofNanos(environment.nanos());
+    request
+        .setShortage(seen.severity())
+        .setDoubtedShortage(shortage.observe(seen, probe.unansweredFor(), now));
   }
 
   /** A server of an older build may have joined just as an upgrade was being finalized. */

@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Servers join, show that they are alive, and report their files. */
@@ -71,6 +72,7 @@ public final class MembershipService {
   private final ReportedLoads loads;
   private final Timekeeping time;
   private final LostAssignments lost;
+  private final Consumer<HeartbeatRequest> roomReports;
 
   public MembershipService(
       Engine<ClusterState, ClusterChange, Effect> engine,
@@ -78,7 +80,9 @@ public final class MembershipService {
       Evictions evictions,
       ReportedLoads loads,
       Timekeeping time,
-      LostAssignments lost) {
+      LostAssignments lost,
+      Consumer<HeartbeatRequest> roomReports) {
+    this.roomReports = roomReports;
     this.lost = lost;
     this.engine = engine;
     this.detector = detector;
@@ -173,6 +177,7 @@ public final class MembershipService {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
           lost.heard(transaction, server, request.getHighestEpoch());
+          roomReports.accept(request);
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
               heard(transaction, server, shards, request.getClock())

@@ -45,10 +45,22 @@ final class DiskShortage {
   /** Those below this part of the average stay, and hold no more than that part together. */
   private static final int NEGLIGIBLE = 10;
 
+  private final boolean isSuccessor;
   private @Nullable AbsenceGrace grace;
   private Duration shortSince = Duration.ZERO;
   private Duration restsUntil = Duration.ZERO;
   private boolean wasShort;
+
+  DiskShortage(boolean isSuccessor) {
+    this.isSuccessor = isSuccessor;
+  }
+
+  /** As {@link AbsenceGrace#witnessed}. */
+  void witnessed(int seen, int doubted) {
+    if (grace != null) {
+      grace.witnessed(seen, doubted);
+    }
+  }
 
   /** Call it every round, with the engine's clock. */
   List<Snapshot> cure(StorageSpace space, ClusterState state, Duration now) {
@@ -80,7 +92,7 @@ final class DiskShortage {
   /** Takes note of the space, and returns what a successor would have to know. */
   RoomRecord observe(StorageSpace space, ClusterState state, Duration now) {
     if (grace == null) {
-      grace = new AbsenceGrace(state.room(), now);
+      grace = new AbsenceGrace(state.room(), isSuccessor, now);
     }
     return grace.observe(space, now);
   }

@@ -18,6 +18,7 @@ import io.refloat.environment.ClusterVersion;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.List;
@@ -38,12 +39,18 @@ public final class UndoExpiry {
 
   private final Term term;
   private final ReportedLoads loads;
-  private final DiskShortage shortage = new DiskShortage();
+  private final DiskShortage shortage;
   private @Nullable Duration fullSince;
 
   public UndoExpiry(Term term, ReportedLoads loads) {
     this.loads = loads;
     this.term = term;
+    shortage = new DiskShortage(term.engine().generation() > 1);
+  }
+
+  /** Takes note of what a server has seen of storage's room. */
+  public void heard(HeartbeatRequest heartbeat) {
+    shortage.witnessed(heartbeat.getShortage(), heartbeat.getDoubtedShortage());
   }
 
   /**

@@ -185,7 +185,6 @@ class UndoAndRoomTest extends SnapshotTestCase {
   }
 
   @Test
-  @KnownBug(id = "CO18", failsWith = "the undo")
   void anAbsenceThatNoCoordinatorSawSparesTheUndoToo() {
     run(
         it -> {
@@ -199,6 +198,43 @@ class UndoAndRoomTest extends SnapshotTestCase {
           fillDisksFor(it, Duration.ofMinutes(2));
 
           assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
+        });
+  }
+
+  @Test
+  void soDoesOneThatNoServerSawEitherForHalfAnHour() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().liveServers().forEach(it.cluster()::kill);
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          it.cluster().storage.setLacksNodes(true);
+          fillDisksFor(it, Duration.ofMinutes(2));
+          it.cluster().storage.setLacksNodes(false);
+          it.cluster().startCoordinator(it.cluster().storage);
+          fillDisksFor(it, Duration.ofMinutes(1));
+          it.cluster().startServer("server-1", it.cluster().storage);
+
+          fillDisksFor(it, Duration.ofMinutes(28));
+          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
+          fillDisksFor(it, Duration.ofMinutes(2));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @Test
+  void disksThatServersSawFillWithNoAbsenceAndNoCoordinatorCostTheUndo() {
+    run(
+        it -> {
+          createLarge(it, "large");
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().kill(PlainCluster.COORDINATOR.host());
+          fillDisksFor(it, Duration.ofMinutes(2));
+          it.cluster().startCoordinator(it.cluster().storage);
+
+          fillDisksFor(it, Duration.ofSeconds(30));
+          assertThat(it.admin().snapshot(kept)).isEmpty();
         });
   }
 
