@@ -27,7 +27,7 @@ The guess also covered a DataNode that is late after a power cut, which the Name
 | Have storage remember absences | It takes one mechanism in the catalog and another on HDFS, whose NameNode forgets at a restart |
 | HDFS's `getLowRedundancyBlocksCount` | Tried, and the test failed. That count is renewed only when repair runs |
 
-An independent test at `09933493` found one more way to a needless half hour (BP1). Storage can look better while a *full* node is away, so the old shortage came back as a new one. What has been accepted is now not lowered during an absence. `aShortageThatAnAbsenceOnlyHid…` failed without that.
+An independent test at `09933493` found one more way to a needless half hour (BP1). Storage can look better while a *full* node is away, so the old shortage came back as a new one. What has been accepted is now not lowered during an absence. `aShortageThatAnAbsenceOnlyHid…` failed without that. This caused [OT15](cured-shortage-stayed-accepted.md).
 
 ## Tests
 

@@ -3,6 +3,7 @@ package io.refloat.coordinator.gc;
 import static io.refloat.storage.StorageSpace.GRACE;
 import static io.refloat.storage.StorageSpace.SETTLING;
 
+import com.google.common.collect.Comparators;
 import io.refloat.coordinator.state.RoomRecord;
 import io.refloat.coordinator.state.RoomRecord.Shortage;
 import io.refloat.storage.StorageSpace;
@@ -29,7 +30,7 @@ final class AbsenceGrace {
   /** Goes on from what earlier coordinators have recorded. */
   AbsenceGrace(RoomRecord recorded, boolean isSuccessor, Duration now) {
     // On disks that were full with no excuse, undo was to give way whatever came next.
-    hasMissedSome = isSuccessor && recorded.accepted().compareTo(Shortage.FULL) < 0;
+    hasMissedSome = isSuccessor && stillAccepted(recorded).compareTo(Shortage.FULL) < 0;
     room = recorded;
     lackedNodesAt = now;
     wasAsShortAt = now;
@@ -43,6 +44,10 @@ final class AbsenceGrace {
     boolean lacksNodes = space.lacksNodes() || (room.lacksNodes() && isRecent(lackedNodesAt, now));
     Shortage shortage =
         seen.compareTo(room.shortage()) < 0 && isRecent(wasAsShortAt, now) ? room.shortage() : seen;
+    // What is back before the node is was not hidden by its absence, but is new.
+    boolean isNew =
+        (space.lacksNodes() || hasMissedSome) && shortage.compareTo(room.shortage()) > 0;
+    Shortage accepted = isNew ? stillAccepted(room) : room.accepted();
     Optional<Duration> since =
         room.excusedSince()
             .or(
@@ -50,18 +55,15 @@ final class AbsenceGrace {
                     lacksNodes || hasMissedSome
                         ? Optional.of(Duration.ofMillis(now.toMillis()))
                         : Optional.empty())
-            .filter(_ -> shortage.compareTo(room.accepted()) > 0)
+            .filter(_ -> shortage.compareTo(accepted) > 0)
             .filter(it -> now.minus(it).compareTo(GRACE) < 0);
     // Storage can look better for the absence of a node that is full.
-    boolean isHidden = lacksNodes && shortage.compareTo(room.accepted()) < 0;
+    boolean isHidden = space.lacksNodes() && shortage.compareTo(accepted) < 0;
     isPresumed = since.isPresent() && !lacksNodes && (isPresumed || room.excusedSince().isEmpty());
     hasMissedSome = false;
     room =
         new RoomRecord(
-            shortage,
-            since.isPresent() || isHidden ? room.accepted() : shortage,
-            lacksNodes,
-            since);
+            shortage, since.isPresent() || isHidden ? accepted : shortage, lacksNodes, since);
     return room;
   }
 
@@ -73,6 +75,10 @@ final class AbsenceGrace {
       room = new RoomRecord(room.shortage(), room.shortage(), false, Optional.empty());
       isPresumed = false;
     }
+  }
+
+  private static Shortage stillAccepted(RoomRecord room) {
+    return Comparators.min(room.accepted(), room.shortage());
   }
 
   private static boolean isRecent(Duration then, Duration now) {

@@ -20,6 +20,8 @@ import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is kept for undo gives way only to a lack of room that lasts, and that it can ease. */
 class UndoAndRoomTest extends SnapshotTestCase {
@@ -165,6 +167,24 @@ class UndoAndRoomTest extends SnapshotTestCase {
           fillDisksFor(it, Duration.ofSeconds(30));
 
           assertThat(it.admin().snapshot(kept)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butOneThatEndedDuringAnAbsenceAndThatRepairBringsBackIs(boolean isStillAway) {
+    run(
+        it -> {
+          createLarge(it, "large");
+          fillDisksFor(it, Duration.ofSeconds(30));
+          it.cluster().storage.setLacksNodes(true);
+          it.cluster().sleep(Duration.ofSeconds(30));
+          String kept = it.runUndoably(dropTable("large"));
+          it.cluster().storage.setLacksNodes(isStillAway);
+          it.cluster().sleep(Duration.ofSeconds(3));
+
+          fillDisksFor(it, Duration.ofMinutes(2));
+          assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
         });
   }
 
