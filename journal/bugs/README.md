@@ -36,6 +36,7 @@ These have the most to teach:
 | N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its part GW20 is fixed, and OP7 in part |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
+| CN25 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
 | F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](empty-file-node-finds-no-relay.md) | open |

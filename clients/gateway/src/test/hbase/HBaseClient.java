@@ -148,6 +148,19 @@ void altered(Connection connection, String request) throws Exception {
   Get get = new Get(Q);
   switch (request) {
     case "prefixes" -> prefixes(table);
+    case "get-outside-ranges" -> expect("[]", stamps(table, get.setFilter(rowsBeforeQ())));
+    case "get-while" -> expect("[]", stamps(table, get.setFilter(new WhileMatchFilter(valueLike("x")))));
+    case "while-in-ranges" -> {
+      expectRefusal("WhileMatchFilter", () -> keys(table, new Scan().setFilter(new WhileMatchFilter(rowsBeforeQ()))));
+      table.put(new Put(F).addColumn(F, Q, Q));
+      expect("[f]", keys(table, new Scan().setFilter(new FilterList(rowsBeforeQ(), new WhileMatchFilter(valueLike("q"))))));
+    }
+    case "page-or" -> expect("[q]", keys(table, new Scan().setFilter(anyOf(new PageFilter(1), new PrefixFilter(F), new PrefixFilter(G)))));
+    case "two-pages" -> {
+      table.put(new Put(G).addColumn(F, Q, Q));
+      expect("[g]", keys(table, new Scan().setFilter(new FilterList(new PageFilter(1), new PageFilter(3)))));
+    }
+    case "exclude-elsewhere" -> expect("[q]", keys(table, new Scan().addFamily(F).setFilter(new SingleColumnValueExcludeFilter(G, Q, CompareOperator.EQUAL, Q))));
     case "keys-only" -> {
       expect(2, table.get(get.setFilter(new KeyOnlyFilter())).size());
       expect(2, table.get(get.addFamily(F).readAllVersions()).size());
@@ -271,6 +284,10 @@ void checksForEmpty(Table table) throws Exception {
   expect(false, table.checkAndMutate(Q, F).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
   expect(false, table.checkAndMutate(Q, G).qualifier(Q).ifMatches(CompareOperator.NOT_EQUAL, new byte[0]).thenDelete(new Delete(Q)));
   expect(true, table.checkAndMutate(Q, G).qualifier(Q).ifEquals(new byte[0]).thenDelete(new Delete(Q)));
+}
+
+MultiRowRangeFilter rowsBeforeQ() {
+  return new MultiRowRangeFilter(new ArrayList<>(List.of(new MultiRowRangeFilter.RowRange(F, true, G, false))));
 }
 
 ValueFilter valueLike(String pattern) {

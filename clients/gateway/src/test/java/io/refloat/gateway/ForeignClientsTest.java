@@ -169,6 +169,41 @@ class ForeignClientsTest {
     request("limit-and-page");
   }
 
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [], but got [f2, g1]")
+  void aGetKeepsToItsFiltersRangesOfRows() throws Exception {
+    request("get-outside-ranges");
+  }
+
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [], but got [f2, g1]")
+  void aGetHeedsAWhileMatchFilter() throws Exception {
+    request("get-while");
+  }
+
+  @Test
+  void rangesOfRowsAreRefusedWithinAWhileMatchFilterButNotBesideIt() throws Exception {
+    request("while-in-ranges");
+  }
+
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [q], but got []")
+  void aPageAsAnAlternativePassesItsRows() throws Exception {
+    request("page-or");
+  }
+
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [g], but got [g, q]")
+  void theSmallerOfTwoPagesHolds() throws Exception {
+    request("two-pages");
+  }
+
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [q], but got []")
+  void aColumnIsExcludedOnlyFromItsOwnFamily() throws Exception {
+    request("exclude-elsewhere");
+  }
+
   private static void request(String altered) throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
       client.awaitSuccess();

@@ -13,6 +13,7 @@ import com.google.bigtable.v2.TimestampRange;
 import com.google.bigtable.v2.ValueRange;
 import io.grpc.Status;
 import io.refloat.gateway.calls.ClientLibrary;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -92,6 +93,10 @@ final class HBaseScans {
       throw invalid(
           "bigtable-hbase sends a MultiRowRangeFilter within MUST_PASS_ONE as a filter that everything passes. Make a scan for each alternative");
     }
+    if (library.isHBase() && isWhileMatchOfLostRanges(RowFilters.linksOf(filter))) {
+      throw invalid(
+          "bigtable-hbase sends a MultiRowRangeFilter within a WhileMatchFilter as a filter that everything passes. Give the scan a stop row");
+    }
     RowFilters.partsOf(filter.toBuilder()).forEach(part -> check(part.build(), library));
   }
 
@@ -109,6 +114,15 @@ final class HBaseScans {
                         || PREFIX
                             .matcher(it.getRowKeyRegexFilter().toString(ISO_8859_1))
                             .matches());
+  }
+
+  /** The library follows the wrapped filter with an interleave that labels what has come out. */
+  private static boolean isWhileMatchOfLostRanges(List<RowFilter> links) {
+    return links.stream().anyMatch(RowFilter::hasPassAllFilter)
+        && links.getLast().hasInterleave()
+        && leavesOf(links.getLast())
+            .limit(1)
+            .anyMatch(it -> it.getApplyLabelTransformer().endsWith("-out"));
   }
 
   private static boolean hasNoBound(ValueRange range) {
