@@ -26,6 +26,9 @@ We first had a retry turn away only changes that put the same values. Writers of
 
 A caller can still starve while nearer callers retry its row more often than once in its round trip. It ends with their retries, and nothing is lost. A cure would have the server hold back new retries while a refused caller is asked. That has not been tried.
 
+An independent test of the clients at `c383f078` showed the same for a near caller whose write is large (CN28). Beside 100 retries a second, a put of 8 MB took 16 s or passed its deadline of 20 s, against about 1 s beside unmarked puts.
+By the code, any retry during its upload to the server turns it away. `HeldUpWriteTest.norANearOneWhoseWriteIsLongOnItsWay` is that expected failure, with a slow link in place of the size.
+
 ## Tests
 
 `HeldUpWriteTest.othersRetriesDoNotStarveAWriterOfTheirRow` failed without the fix, and `norOneThatIsFarAway` is the expected failure. `RetriedRowsTest.aRetryKeepsOutAChangeOfWhichItRepeatsAPart` failed with the fence by values.

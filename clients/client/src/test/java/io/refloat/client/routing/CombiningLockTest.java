@@ -2,9 +2,11 @@ package io.refloat.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,49 @@ class CombiningLockTest {
 
     assertThat(ran).containsExactly(1);
     assertThat(reported).hasSize(2);
+  }
+
+  @Test
+  @KnownBug(id = "CN26", failsWith = "[the request]")
+  void aRequestWhoseCompletionMeetsAFullHeapEndsOnceThereIsRoom() {
+    var request = new CompletableFuture<Boolean>();
+    var isFull = new AtomicBoolean(true);
+    Runnable completion =
+        () -> {
+          if (isFull.getAndSet(false)) {
+            throw new OutOfMemoryError("imitated");
+          }
+          request.complete(true);
+        };
+
+    turns.take(() -> turns.afterwards(completion));
+    turns.take(() -> {});
+
+    assertThat(request).as("the request").isDone();
+  }
+
+  @Test
+  @KnownBug(id = "CN27", failsWith = "[the request]")
+  void soDoesOneThatIsLeftForAThreadWithNoStackToSpare() throws InterruptedException {
+    var request = new CompletableFuture<Boolean>();
+    var begun = new CompletableFuture<Void>();
+    var mayEnd = new CompletableFuture<Void>();
+    Thread deep = start(() -> turns.takeOrLeave(1, () -> holdUntil(begun, mayEnd)));
+    begun.join();
+
+    turns.takeOrLeave(
+        1,
+        () -> {
+          if (Thread.currentThread().equals(deep)) {
+            throw new StackOverflowError("imitated");
+          }
+          request.complete(true);
+        });
+    mayEnd.complete(null);
+    deep.join();
+    turns.take(() -> {});
+
+    assertThat(request).as("the request").isDone();
   }
 
   private static void holdUntil(CompletableFuture<Void> begun, CompletableFuture<Void> mayEnd) {

@@ -89,14 +89,7 @@ class HeldUpWriteTest {
           Table table = cluster.create("t", 1);
           Environment clock = cluster.simulation.driver();
           SimulatedNode gateway = cluster.simulation.node("gateway");
-          Table behindProxy =
-              RefloatClient.connect(
-                      List.of(PlainCluster.COORDINATOR),
-                      ClientOptions.DEFAULT,
-                      gateway.network(),
-                      gateway)
-                  .table("t");
-          behindProxy.write(RowChange.of("r").put("f", "q", "older"));
+          Table behindProxy = warmTableOf(gateway);
           cluster.simulation.links().cut("gateway", cluster.ownerOf("t").getName());
           var first = new Asked(gateway::nanos, OptionalLong.empty()).delete(behindProxy);
           cluster.sleep(ofSeconds(1));
@@ -119,6 +112,41 @@ class HeldUpWriteTest {
   @KnownBug(id = "BG1", failsWith = "writes amid retries")
   void norOneThatIsFarAway() {
     writeAmidRetries(ofMillis(60));
+  }
+
+  /** The link's delay stands for the time that a large write takes to reach its server. */
+  @Test
+  @KnownBug(id = "CN28", failsWith = "[a slow write amid retries]")
+  void norANearOneWhoseWriteIsLongOnItsWay() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          Environment clock = cluster.simulation.driver();
+          SimulatedNode gateway = cluster.simulation.node("gateway");
+          Table slow = warmTableOf(gateway);
+          cluster.sleep(ofSeconds(1));
+          cluster.simulation.links().delay("gateway", ofMillis(60));
+
+          var write = deleteFor(new Pinged(gateway, ofMillis(1)), slow);
+          for (int i = 0; i < 250; i++) {
+            var _ = new Asked(clock::nanos, OptionalLong.of(clock.nanos())).delete(table);
+            cluster.sleep(ofMillis(20));
+          }
+
+          assertThat(write).as("a slow write amid retries").isDone();
+        });
+  }
+
+  private static Table warmTableOf(SimulatedNode gateway) {
+    Table table =
+        RefloatClient.connect(
+                List.of(PlainCluster.COORDINATOR),
+                ClientOptions.DEFAULT,
+                gateway.network(),
+                gateway)
+            .table("t");
+    table.write(RowChange.of("r").put("f", "q", "older"));
+    return table;
   }
 
   private static void writeAmidRetries(Duration roundTrip) {
