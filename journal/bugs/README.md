@@ -480,6 +480,7 @@ These have the most to teach:
 | RD41 | [A disk that was emptied under a busy node passed its probe](emptied-disk-passed-its-probe.md) | fixed |
 | RD43 | [One file node without a zone switched zones off](one-node-switched-zones-off.md) | fixed |
 | RD44 | [Frequent elections kept unfinished files' copies for ever](elections-kept-unfinished-files.md) | fixed |
+| CO19, CO21 | [A range delete or a truncation hung on full disks](deletes-hung-on-full-disks.md) | fixed |
 | OT15 | [A shortage that had been cured cost a later undo](cured-shortage-stayed-accepted.md) | fixed |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |

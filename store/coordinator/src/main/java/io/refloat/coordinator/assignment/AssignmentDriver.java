@@ -126,6 +126,10 @@ public final class AssignmentDriver {
     settle(transaction);
   }
 
+  public void expect(Effect.AwaitCompaction wait) {
+    flushes.follow(wait);
+  }
+
   public void expect(Effect.ExpectHandover handover) {
     handovers.expect(handover);
   }

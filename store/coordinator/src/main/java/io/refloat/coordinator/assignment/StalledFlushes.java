@@ -25,6 +25,7 @@ final class StalledFlushes {
   private final long limitNanos;
 
   private final Map<ShardId, Wanted> wanted = new LinkedHashMap<>();
+  private final Map<ShardId, Wanted> fragmented = new LinkedHashMap<>();
 
   private static final class Wanted {
     final ProcedureId operation;
@@ -49,18 +50,37 @@ final class StalledFlushes {
     }
   }
 
+  void follow(Effect.AwaitCompaction wait) {
+    fragmented.put(wait.shard(), new Wanted(wait.operation(), term.nanos()));
+  }
+
   void forget(ShardId shard) {
     wanted.remove(shard);
   }
 
   void rollBackDue(Transaction<ClusterState, ClusterChange, Effect> transaction) {
-    if (wanted.isEmpty()) {
+    fragmented
+        .entrySet()
+        .removeIf(
+            it ->
+                transaction
+                        .procedure(it.getValue().operation)
+                        .filter(op -> !op.ended() && !op.committed())
+                        .isEmpty()
+                    || !transaction.state().shard(it.getKey()).contents().isFragmented());
+    rollBackDue(transaction, wanted);
+    rollBackDue(transaction, fragmented);
+  }
+
+  private void rollBackDue(
+      Transaction<ClusterState, ClusterChange, Effect> transaction, Map<ShardId, Wanted> waits) {
+    if (waits.isEmpty()) {
       return;
     }
     long now = term.nanos();
     // A compaction may still be getting on in the reserve, and frees space, so it only gives way.
     boolean isFull = transaction.queued() > 0 && term.storage().space().isFull();
-    wanted.forEach(
+    waits.forEach(
         (shard, flush) -> {
           if (!isFull && transaction.state().shard(shard).phase() == Phase.OPEN) {
             flush.lastPossibleNanos = now;

@@ -54,6 +54,9 @@ public sealed interface Effect {
   /** Answers an operation if disks have no room for flushes before it has committed. */
   record AwaitExhaustion(ProcedureId operation) implements Effect {}
 
+  /** Has an operation rolled back if the fragmented shard that it waits for cannot be compacted. */
+  record AwaitCompaction(ProcedureId operation, ShardId shard) implements Effect {}
+
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}
 }

@@ -91,7 +91,8 @@ public record ReplaceRows(
     }
     Optional<ShardState> fragmented = fragmentedShard(step.state());
     if (fragmented.isPresent()) {
-      return step.waitFor(fragmented.get().id());
+      var wait = new Effect.AwaitCompaction(step.id(), fragmented.get().id());
+      return step.send(wait).waitFor(wait.shard());
     }
     Optional<ShardState> next = walk(step).flatMap(ShardWalk::flushThoseThatServe);
     RowKey reached = next.flatMap(it -> it.range().clippedTo(range)).orElse(range).start();

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.ShardInfo;
@@ -95,6 +96,55 @@ class HeldUpOperationsTest extends SnapshotTestCase {
           it.put("t", "new");
           assertThat(it.rows("t")).containsExactly("new");
         });
+  }
+
+  @Test
+  void norOnDisksThatAreOnlyTooFullForItsFlush() {
+    run(
+        it -> {
+          putLarge(it);
+          it.cluster().storage.setCapacity(64 << 20);
+          it.cluster().storage.leaveFree(9 << 20);
+          it.cluster().sleep(Duration.ofSeconds(2));
+
+          long id = it.admin().submit(truncateTable("t").purging());
+
+          it.cluster().await("the truncation ends", () -> Admin.hasEnded(it.admin().operation(id)));
+          assertThat(it.rows("t")).isEmpty();
+        });
+  }
+
+  @Test
+  void rangeDeletesThatHaveNoRoomForACompactionHoldUpNoDrop() {
+    run(
+        it -> {
+          putLarge(it);
+          it.run(flushTable("t"));
+          it.cluster().sleep(Duration.ofSeconds(30));
+          it.cluster().storage.setCapacity(1 << 30);
+          it.cluster().storage.leaveFree(20 << 20);
+          int deletes = 0;
+          long last;
+          do {
+            assertThat(deletes).as("deletes before one waits").isLessThan(200);
+            last =
+                it.admin()
+                    .submit(deletePrefix("t", copyFromUtf8("2-" + deletes++ + "x")).purging());
+          } while (Admin.hasEnded(it.admin().await(last, Duration.ofSeconds(4))));
+
+          long drop = it.admin().submit(OperationRequest.dropTable("t").purging());
+          it.cluster().sleep(Duration.ofSeconds(70));
+
+          assertThat(Admin.hasEnded(it.admin().operation(drop))).as("the drop has ended").isTrue();
+          assertThat(it.admin().operation(last).getReason()).contains("storage is full");
+        });
+  }
+
+  private static void putLarge(Session it) throws InterruptedException {
+    var value = new byte[2 << 20];
+    new Random(1).nextBytes(value);
+    it.table("t").write(RowChange.of("1").put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+    it.cluster().sleep(Duration.ofSeconds(2));
   }
 
   @Test
