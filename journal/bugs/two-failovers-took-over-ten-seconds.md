@@ -5,6 +5,17 @@ Id: FO1. Status: open.
 Found by: the developers, in [the closing runs](../runs/closing-runs-at-version-10.md) at `1cfbe20b`, with the seed 405944105. Three cases shared eight cores with other tests. They were not repeated.
 
 - In `server/slow-processor`, a request waited 10.5 s. A dead server's shard went to the starved one, which was evicted after 8 s of its trouble, and not the usual 5.
-- In `standby/cut-outbound`, one waited 13.2 s. The sound standby began its takeover 6 s after the active coordinator's death, and was active 2.3 s later. We do not know why it waited.
+- In `standby/cut-outbound`, one waited 13.2 s. The sound standby began its takeover 6 s after the active coordinator's death, and was active 2.3 s later.
 
-No write was lost. Nothing has been tried, and there is no expected failure yet.
+No write was lost.
+
+## Cause
+
+Both waits fit limits that stretch on a busy machine. The detector gives a starved server up to three times as long while the median server waits for its log. A standby gives the active coordinator up to three times as long after a silence that proved harmless.
+A test shows the first. The second is from reading, since the run's logs are gone.
+
+## Why it is open
+
+Both were added so that [a starved cluster](../decisions/starved-restart.md) does not evict and depose its way into a longer outage. Taking them out would trade the target of 10 s against the promise of 60 s, so we did not try it.
+
+Test: `FailureDetectionTest.aStarvedServerIsEvictedInTimeThoughAllLogsAreALittleSlow`, an expected failure.

@@ -205,6 +205,25 @@ class FailureDetectionTest {
         });
   }
 
+  /** Its shards are to serve elsewhere within 10 s. */
+  @Test
+  @KnownBug(id = "FO1", failsWith = "time until it was evicted")
+  void aStarvedServerIsEvictedInTimeThoughAllLogsAreALittleSlow() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(55));
+          cluster.sleep(Duration.ofSeconds(10));
+          cluster.servers.getFirst().overslept = Duration.ofMillis(250);
+
+          assertThat(untilFound(cluster, 1))
+              .as("time until it was evicted")
+              .isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
   /** Hazard 34: a server heartbeats but cannot write its log. */
   @Test
   void aServerThatCannotLogIsEvicted() {
