@@ -236,7 +236,7 @@ class UndoAndRoomTest extends SnapshotTestCase {
           fillDisksFor(it, Duration.ofMinutes(1));
           it.cluster().startServer("server-1", it.cluster().storage);
 
-          fillDisksFor(it, Duration.ofMinutes(28));
+          fillDisksFor(it, Duration.ofMinutes(29));
           assertThat(it.admin().snapshot(kept)).as("the undo").isPresent();
           fillDisksFor(it, Duration.ofMinutes(2));
           assertThat(it.admin().snapshot(kept)).isEmpty();
