@@ -20,7 +20,7 @@ We rejected a renewal of the id in the catalog, which needs a new command and fo
 
 ## What is left
 
-Such a file still has only the hour. That is known by reading. A writer waits only once 4 MB are in flight, so a test would have to write hundreds of megabytes, and there is none.
+Such a file still has only the hour. `SlowFileTest.soMayOneThatHasWaitedForSlowStorage` shows that with a link of 6 s, as an expected failure.
 
 ## Tests
 

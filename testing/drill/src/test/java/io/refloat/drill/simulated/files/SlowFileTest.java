@@ -1,8 +1,11 @@
 package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
@@ -61,6 +64,40 @@ class SlowFileTest {
           assertThat(it.client.openFile(path).length()).isEqualTo(content.length);
           assertThat(it.client.openFile(path).read(0, content.length))
               .isEqualTo(ByteBuffer.wrap(content));
+        });
+  }
+
+  @Test
+  @KnownBug(id = "RD1", failsWith = "writing on past the hour")
+  void soMayOneThatHasWaitedForSlowStorage() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          String name = "writer";
+          FileService distant = it.service.connect(it.service.simulation.node(name));
+          try (FileWriter writer = distant.createFile(new StoragePath("restored"))) {
+            writer.write(ByteBuffer.allocate(1 << 20));
+            it.service.simulation.links().delay(name, Duration.ofSeconds(6));
+            long start = it.driver.nanos();
+            while (it.driver.since(start).toMinutes() < 11) {
+              writer.write(ByteBuffer.allocate(1 << 20));
+            }
+            it.service.simulation.links().delay(name, Duration.ZERO);
+            it.driver.sleep(Duration.ofMinutes(30));
+
+            assertThatCode(
+                    () -> {
+                      while (it.driver.since(start).toMinutes() < MINUTES) {
+                        writer.write(ByteBuffer.allocate(1 << 20));
+                        it.driver.sleep(Duration.ofMinutes(1));
+                      }
+                      writer.commit();
+                    })
+                .as("writing on past the hour")
+                .doesNotThrowAnyException();
+          }
         });
   }
 
