@@ -477,7 +477,7 @@ Somebody who wrote none of them read the changes up to `3c768446`, and the last 
 | change | was the old one wrong? | verdict |
 |---|---|---|
 | Chaos allows `STORAGE_FULL` | Yes, for writes | **Weaker** in two ways. It excused refused reads. The main load's gets and scans are strict again, and a new flaw in `LoadTest` went uncaught without that. It also lasts from one full disk to the storm's end, and counts every node that was ever out, so a false refusal then passes. That stays, as does the excuse for the side loads' reads |
-| `UndoAndRoomTest.soDoesOneThatNoServerSaw…` | Yes, it counted a minute in which the coordinator ran alone, which the fix of PC5 leaves out | The same bounds, kept at 29 minutes and gone at 31, now from the server's return. Only its author has checked this |
+| `UndoAndRoomTest.soDoesOneThatNoServerSaw…` | Yes, it counted a minute in which the coordinator ran alone, which the fix of PC5 leaves out | The same bounds, kept at 29 minutes and gone at 31, now from the server's return. A second reader found it as strict |
 | `UndoAndRoomTest` | Yes, they demanded a guess | As strict for an absence that a coordinator saw. The first case also stood for one that none saw, which is now the expected failure of CO18 |
 | The lease tests and three planted bugs | Yes, they assumed a lease | As strict. Planted again, `heir-does-not-wait` failed `ReadLeaseTest`, and `split-does-not-wait` 19 of the 20 cases of the coordinator's `RandomFaultsTest`. No read goes by the time that the third changed. `repliesAreBounded` has lost only the order |
 | `SnapshotCrashTest`'s model | Yes, it missed handed-over edits | As strict. It finds them only through the coordinator's state, so losing them there still fails |

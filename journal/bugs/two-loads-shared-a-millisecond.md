@@ -28,18 +28,20 @@ The shard forgot that pick if it moved before the attaching. And a row that is i
 | option | why not |
 |---|---|
 | Give every row that is ahead one timestamp above the shard's floor | A row that is seconds ahead could go hours ahead, which is PC9 again |
+| Leave one free in every row that is not behind the clock, as we did at first | A row that was merely busy gained two units with each put. `DataModelTest` caught that, so a row must now be over a second ahead |
 | Remember each loaded row | The memory has no bound, and would have to be stored |
 | Even timestamps for puts, and odd ones for loads | A busy row in a table of milliseconds would outrun the clock for ever |
 
 Tests, seen to fail without the fix: `LaggingWritersTest.aLoadAndAPutInARowThatWasStampedAheadAreBothKept` and `soTheyAreIfItIsOnlySecondsAheadAndItsShardMoves`. The two after them add a restart, and a row below the floor.
 
-Cost: beginning a file waits for the shard's edits in flight. A row that is ahead, and is not among the 16 written last, gains two units with a put. In a table of milliseconds the clock catches up with it only below 500 puts a second, where that was 1,000.
+Cost: beginning a file waits for the shard's edits in flight. A row that is over a second ahead, and is not among the 16 written last, gains two units with a put. In a table of milliseconds the clock catches up with it only below 500 puts a second, where that was 1,000.
 
 ## What is left
 
 Two loads that are staged at once both take the free timestamp of a row that is far ahead. `twoLoadsThatAreStagedAtOnceInSuchARowAreBothKept` is expected to fail.
 By reading, a put can still meet a staged load's timestamp in these cases, which have no test:
 
+- The shard's floor is far ahead, but the row is under a second ahead.
 - The row's newest version is deleted, and later puts climb from an older one.
 - The time steps back during the load, or the put comes just as the clock reaches the row's loaded timestamp.
 - The shard splits before the new edit is flushed, so that only one child replays it.

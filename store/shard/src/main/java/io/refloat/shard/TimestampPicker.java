@@ -22,6 +22,8 @@ final class TimestampPicker {
   /** So that a wide row that is busy is not read for each of its puts. */
   private static final int ROWS_REMEMBERED = 16;
 
+  private static final long LEAD_OF_A_BUSY_ROW_MICROS = 1_000_000;
+
   /** A little over a millisecond, so that the time catches up with a shard that is always busy. */
   private static final long SHARED_FOR_MICROS = 1_100;
 
@@ -86,11 +88,10 @@ final class TimestampPicker {
     Picked next;
     if (byRow && change.needsPickedTimestamp()) {
       ByteBuffer row = ByteBuffer.wrap(change.row());
-      // The one just above a row is left to a load, of which this owner may know nothing.
       Picked found =
           rowFloor >= schema.roundedDown(floor)
               ? last
-              : Picked.earlier(rowFloor < nowMicros ? -1 : schema.nextAbove(rowFloor));
+              : Picked.earlier(highestTaken(rowFloor, schema, nowMicros));
       next = Objects.requireNonNullElse(lastOfRow.remove(row), found).next(schema, nowMicros);
       lastOfRow.put(row, next);
       if (lastOfRow.size() > ROWS_REMEMBERED) {
@@ -120,6 +121,17 @@ final class TimestampPicker {
         ByteBuffer.wrap(row), (_, last) -> Picked.earlier(Math.max(last.micros(), micros)));
     history.notePicked(micros);
     return micros;
+  }
+
+  /**
+   * The one just above a row is left to a load, of which this owner may know nothing. Not so in a
+   * row that is merely busy, which would then outrun the clock at half the rate.
+   */
+  private static long highestTaken(long rowFloor, Schema schema, long nowMicros) {
+    if (rowFloor < nowMicros) {
+      return -1;
+    }
+    return rowFloor - nowMicros > LEAD_OF_A_BUSY_ROW_MICROS ? schema.nextAbove(rowFloor) : rowFloor;
   }
 
   private boolean isFloorAheadOf(long nowMicros) {
