@@ -37,7 +37,8 @@ These have the most to teach:
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
 | CN25 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
-| CN26, CN27 | [A full heap or a stack overflow strands other threads' requests](errors-of-the-jvm-strand-requests.md) | open |
+| CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | open |
+| CN26, CN27, CN29 | [A full heap or a stack overflow strands other threads' requests](errors-of-the-jvm-strand-requests.md) | fixed in part |
 | CN28 | [Retries starve a near caller's large write](retries-starved-a-busy-row.md#what-is-left) | open |
 | F3, K3 | [A log that was written on two copies needs both after a restart](log-on-two-copies-needs-both.md). [On three racks, spares that were never used blocked every fence](unused-spares-blocked-the-fence.md) | the first is open, and the second fixed |
 | F43 | [Two members of the catalog swap addresses](catalog-members-swap-addresses.md) | not reproduced |

@@ -29,4 +29,5 @@ A look at the clock in each turn.
 
 ## What is left
 
-This is known by reading, and has no test. If an alarm could not even be set, the requests of that moment end only after the client's next request or answer.
+If an alarm is lost or could not even be set, the requests of that moment are retried or end only after the client's next request or answer. `LostAlarmsTest.aFutureWhoseAlarmWasLostEndsByItsTimeout` is an expected failure.
+Blocking gets and writes now [have a deadline of their own](errors-of-the-jvm-strand-requests.md). We did not try to repeat the setting until it succeeds, since that would spin inside the router's lock, and so keep the client from freeing memory.

@@ -26,7 +26,7 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 
 | lead | outcome |
 |---|---|
-| An overflow of the caller's stack makes a request time out | Untried |
+| An overflow of the caller's stack makes a request time out | [Fixed in part](../bugs/errors-of-the-jvm-strand-requests.md) |
 | A scanner skips a piece after a full heap | [Fixed](../bugs/scan-ended-normally-with-wrong-rows.md) |
 | A refused batch has no `retryAfter()` | [Fixed](../bugs/batches-met-the-clients-own-limit.md) |
 | `getAll` overfills the client | [Fixed](../bugs/batches-met-the-clients-own-limit.md) |
@@ -168,6 +168,17 @@ The independent tests of `67bf8071` ended with lists of leads: faults that they 
 | `Export.java` fails on two versions of 10 MB | Untried |
 | Expired cells kept their space for 100 s after a restart | Breaks no promise. The promise is 30 days at the latest. The cause was not traced |
 | Upgrades on full disks, amid `lost abandon` or a change of members, or with an old gateway | Untried |
+
+## Leads of the test of the clients at `c383f078`
+
+They were judged from that test's recorded answers. HBase was not run again.
+
+| lead | outcome |
+|---|---|
+| An append or increment that names a column twice differs from HBase | Breaks no promise. In all nine cases the stored row was the same as in HBase, where the last mention wins. Only HBase's reply has a second cell, for the mention that it did not keep |
+| A `SingleColumnValueFilter` for `!= ''` on any version passed a row that HBase left out | Breaks no promise. The column's two newest versions were empty and its third was `22`, so the row does match. HBase probably skips to the next column once it is past the scan's limit on versions. The manual now tells the difference |
+| An empty bound of a `ColumnRangeFilter` | [Open](../bugs/hbase-client-drops-one-empty-bound.md) |
+| After a restore of an older snapshot, a token's write is applied again | Breaks no promise. The restore had undone the first attempt, so the table has the write once. To keep the token would acknowledge a write that the table lacks, [which was a bug in clones](../bugs/clone-took-its-sources-tokens.md). The manual now says so |
 
 ## New leads from this work
 

@@ -161,6 +161,11 @@ void altered(Connection connection, String request) throws Exception {
       expect("[g]", keys(table, new Scan().setFilter(new FilterList(new PageFilter(1), new PageFilter(3)))));
     }
     case "exclude-elsewhere" -> expect("[q]", keys(table, new Scan().addFamily(F).setFilter(new SingleColumnValueExcludeFilter(G, Q, CompareOperator.EQUAL, Q))));
+    case "up-to-empty" -> expect("[]", stamps(table, get.addFamily(F).setFilter(new ColumnRangeFilter(Q, true, new byte[0], true))));
+    case "after-empty" -> {
+      table.put(new Put(Q).addColumn(F, new byte[0], 3, Q));
+      expect("[f2]", stamps(table, get.addFamily(F).setFilter(new ColumnRangeFilter(new byte[0], false, Q, true))));
+    }
     case "keys-only" -> {
       expect(2, table.get(get.setFilter(new KeyOnlyFilter())).size());
       expect(2, table.get(get.addFamily(F).readAllVersions()).size());

@@ -147,6 +147,15 @@ public interface Environment {
     return future.get();
   }
 
+  /**
+   * Waits for a future that ends by itself within {@code timeout}. In a real process a full heap or
+   * stack can lose its completion, so there this gives up some seconds later, and needs no alarm.
+   */
+  default <T> T awaitUnlessLost(CompletableFuture<T> future, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return future.get();
+  }
+
   /** An action that has been scheduled. */
   interface Alarm {
     /** Keeps the action from running, unless it has begun. */

@@ -7,15 +7,20 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
 /** The real world. */
 final class SystemEnvironment implements Environment {
+  private static final int SECONDS_UNTIL_LOST = 3;
+
   private static final long MACHINE = bootId();
   private static final SleepMeter SLEEP = SleepMeter.ofThisKernel();
   private static final CpuPressure PRESSURE = new CpuPressure(System.nanoTime());
@@ -77,6 +82,23 @@ final class SystemEnvironment implements Environment {
   @Override
   public Alarm after(Duration delay, Runnable action) {
     return alarms.add(TimeUnit.NANOSECONDS.convert(delay), () -> runLoudly(action));
+  }
+
+  @Override
+  public <T> T awaitUnlessLost(CompletableFuture<T> future, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long nanos = timeout.toNanos();
+    // In several waits, so that one pause of this process cannot use them all up.
+    for (int late = 0; ; late++) {
+      try {
+        return future.get(nanos, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (late == SECONDS_UNTIL_LOST) {
+          throw e;
+        }
+        nanos = TimeUnit.SECONDS.toNanos(1);
+      }
+    }
   }
 
   @Override

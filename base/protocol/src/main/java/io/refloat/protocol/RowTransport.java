@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
 /**
@@ -84,5 +86,11 @@ public interface RowTransport {
   /** Sends scans of one table. */
   interface Scans {
     CompletableFuture<ScanReply> send(ScanRequest scan);
+  }
+
+  /** Waits for the answer to one request, and gives up if it has outlasted its timeout. */
+  default <T> T await(CompletableFuture<T> answer)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return answer.get();
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,12 @@ public class RefloatException extends RuntimeException {
     NONE,
     /** It may have happened, or may yet, but at most once. */
     UNKNOWN
+  }
+
+  /** A way to wait for an answer. */
+  interface Wait<T> {
+    T until(CompletableFuture<T> answer)
+        throws InterruptedException, ExecutionException, TimeoutException;
   }
 
   private final Code code;
@@ -181,8 +188,14 @@ public class RefloatException extends RuntimeException {
   }
 
   static <T> T await(CompletableFuture<T> answer, boolean changes) {
+    return await(answer, changes, CompletableFuture::get);
+  }
+
+  static <T> T await(CompletableFuture<T> answer, boolean changes, Wait<T> wait) {
     try {
-      return get(answer);
+      return get(answer, wait);
+    } catch (TimeoutException e) {
+      throw of(Code.TIMED_OUT, changes, "no answer in time: the request is stuck in this client");
     } catch (ExecutionException e) {
       RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
       failure.fillInStackTrace();
@@ -193,10 +206,10 @@ public class RefloatException extends RuntimeException {
     }
   }
 
-  private static <T> T get(CompletableFuture<T> answer)
-      throws ExecutionException, InterruptedException {
+  private static <T> T get(CompletableFuture<T> answer, Wait<T> wait)
+      throws ExecutionException, InterruptedException, TimeoutException {
     try {
-      return answer.get();
+      return wait.until(answer);
     } catch (RejectedExecutionException noSpareThreadInItsPool) {
       var answered = new CountDownLatch(1);
       Callbacks.whenDone(answer, (value, failure) -> answered.countDown());

@@ -154,8 +154,7 @@ public final class Table {
   public WriteResult write(RowChange change) {
     var left = new CompletableFuture<Boolean>();
     try {
-      return RefloatException.await(
-          () -> awaited().alsoAbandoningWritesWhen(left).writeAsync(change), true);
+      return sendAndAwait(() -> awaited().alsoAbandoningWritesWhen(left).writeAsync(change), true);
     } finally {
       left.complete(true); // so that an interrupted write is not sent again
     }
@@ -203,14 +202,17 @@ public final class Table {
   }
 
   /**
-   * After an interrupt it looks again, since no change may follow one that is said to have failed.
+   * After it gave up it looks again, since no change may follow one that is said to have failed.
    */
-  private static Outcome awaitOrStop(CompletableFuture<Outcome> outcome, WriteBatch batch) {
+  private Outcome awaitOrStop(CompletableFuture<Outcome> outcome, WriteBatch batch) {
     try {
-      return RefloatException.await(outcome, true);
+      return RefloatException.await(outcome, true, router::await);
     } catch (RefloatException e) {
-      if (Thread.currentThread().isInterrupted()) {
+      if (Thread.currentThread().isInterrupted() || !outcome.isDone()) {
         batch.sendNoMore();
+      }
+      if (!outcome.isDone()) {
+        throw e;
       }
       return RefloatException.await(outcome, true);
     }
@@ -249,7 +251,7 @@ public final class Table {
 
   /** The row as of the latest acknowledged write; empty if it has none of the cells asked for. */
   public Optional<Row> get(ByteString row, Cells cells) {
-    return RefloatException.await(() -> awaited().getAsync(row, cells), false);
+    return sendAndAwait(() -> awaited().getAsync(row, cells), false);
   }
 
   public CompletableFuture<Optional<Row>> getAsync(ByteString row, Cells cells) {
@@ -268,7 +270,7 @@ public final class Table {
     // In parts, so that no number of rows exceeds the client's memory for unanswered requests.
     for (List<ByteString> part : Lists.partition(rows, getsAtOnce(rows, cells))) {
       for (var get : BlockingCaller.sendAll(() -> batch.sendGets(part, cells))) {
-        found.add(RefloatException.await(get, false));
+        found.add(RefloatException.await(get, false, router::await));
       }
     }
     return found;
@@ -329,6 +331,10 @@ public final class Table {
   private Scanner scanner(Scan scan) {
     return new Scanner(
         router, callbacks, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
+  }
+
+  private <T> T sendAndAwait(Supplier<CompletableFuture<T>> request, boolean changes) {
+    return RefloatException.await(BlockingCaller.send(request), changes, router::await);
   }
 
   private CompletableFuture<WriteResult> send(Change change) {

@@ -204,6 +204,18 @@ class ForeignClientsTest {
     request("exclude-elsewhere");
   }
 
+  @Test
+  @KnownBug(id = "CN30", failsWith = "expected [], but got [f2]")
+  void aRangeOfColumnsEndsAtAnEmptyBound() throws Exception {
+    request("up-to-empty");
+  }
+
+  @Test
+  @KnownBug(id = "CN30", failsWith = "expected [f2], but got [f3, f2]")
+  void aRangeOfColumnsCanLeaveOutTheEmptyQualifier() throws Exception {
+    request("after-empty");
+  }
+
   private static void request(String altered) throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
       client.awaitSuccess();

@@ -27,6 +27,9 @@ final class CombiningLock {
   /** Some microseconds: longer than most turns, and less than it costs to sleep and be woken. */
   private static final int SPINS = 256;
 
+  /** Twice what was enough in trials. See journal/bugs/errors-of-the-jvm-strand-requests.md. */
+  private static final int SPARE_FRAMES = 64;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Runnable endOfEach;
   private final Queue<Left> left = new ConcurrentLinkedQueue<>();
@@ -43,9 +46,17 @@ final class CombiningLock {
 
   /** Runs an event on this thread, after all that were left before it. */
   void take(Runnable event) {
+    requireStack(SPARE_FRAMES);
     spinOrWaitForLock();
     runAndUnlock(event);
     runWhatIsLeft();
+  }
+
+  /** Overflows now, rather than as the lock is taken or released, which would keep it for good. */
+  private static void requireStack(int frames) {
+    if (frames > 0) {
+      requireStack(frames - 1);
+    }
   }
 
   private void spinOrWaitForLock() {
@@ -64,6 +75,7 @@ final class CombiningLock {
       take(event);
       return;
     }
+    requireStack(SPARE_FRAMES);
     left.add(new Left(event, bytes));
     if (leftBytes.addAndGet(bytes) > MAX_LEFT_BYTES) {
       take(() -> {});

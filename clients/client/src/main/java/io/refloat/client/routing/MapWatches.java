@@ -1,5 +1,7 @@
 package io.refloat.client.routing;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.grpc.Status;
 import io.refloat.environment.Callbacks;
 import io.refloat.environment.Environment;
@@ -31,6 +33,9 @@ final class MapWatches {
   private static final int WAIT_MILLIS = 3_000;
   private static final Duration TIMEOUT = Duration.ofMillis(2L * WAIT_MILLIS);
   private static final int WATCHES_PER_CALL = 128;
+
+  /** Longer than a call and the pause before the next. */
+  static final Duration LOST_AFTER = TIMEOUT.plusSeconds(2);
 
   /** One is held, and the next brings new watches and takes its place. */
   private static final int MOST_CALLS = 2;
@@ -69,6 +74,22 @@ final class MapWatches {
     return watch.reply();
   }
 
+  /**
+   * Whether a session has a watch of this table, which may rightly be silent for any time. A
+   * session that has stopped calling is first made again.
+   */
+  boolean keepsWatching(String table) {
+    stalledSession().ifPresent(it -> start(it.end()));
+    synchronized (this) {
+      return session != null && session.tables.contains(table);
+    }
+  }
+
+  private synchronized Optional<Session> stalledSession() {
+    return Optional.ofNullable(session)
+        .filter(it -> environment.nanos() - it.calledNanos > LOST_AFTER.toNanos());
+  }
+
   private void start(List<Watch> watches) {
     join(watches).ifPresentOrElse(Session::send, () -> watches.forEach(this::callAlone));
   }
@@ -80,7 +101,10 @@ final class MapWatches {
       session = new Session();
     }
     if (session != null) {
-      session.unsent.addAll(watches);
+      for (Watch watch : watches) {
+        session.unsent.add(watch);
+        session.tables.add(watch.request().getTable());
+      }
     }
     return Optional.ofNullable(session);
   }
@@ -116,6 +140,8 @@ final class MapWatches {
 
   private final class Session {
     final Queue<Watch> unsent = new ArrayDeque<>();
+    final Multiset<String> tables = HashMultiset.create();
+    long calledNanos = environment.nanos();
     private final long id = environment.secureRandom().nextLong();
     private final Map<Long, Watch> sent = new LinkedHashMap<>();
     private long lastNumber;
@@ -169,6 +195,7 @@ final class MapWatches {
           return null;
         }
         calls++;
+        calledNanos = environment.nanos();
         var request = WatchMapsRequest.newBuilder().setSession(id).setOpens(!isOpen);
         receipts.putFencesKnown(request::setFencesKnown);
         while (!unsent.isEmpty() && request.getWatchesCount() < WATCHES_PER_CALL) {
@@ -207,7 +234,10 @@ final class MapWatches {
     private Optional<Watch> take(long number) {
       synchronized (MapWatches.this) {
         answersHeard++;
-        return Optional.ofNullable(sent.remove(number));
+        Optional<Watch> watch = Optional.ofNullable(sent.get(number));
+        watch.ifPresent(it -> tables.remove(it.request().getTable()));
+        sent.remove(number);
+        return watch;
       }
     }
 

@@ -6,6 +6,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ final class RequestRouting {
 
   private final OutstandingRequests outstanding;
   private final Map<String, ShardMap> maps;
+  private final Map<String, ShardMapWatcher> watchers = new HashMap<>();
   private final MapWatches watches;
   private final ServerBatchers links;
   private final Receipts receipts;
@@ -98,6 +100,7 @@ final class RequestRouting {
   /** Lists a request with its shard and, unless it is already on its way there, sends it. */
   void route(Request request) {
     ShardMap map = maps.computeIfAbsent(request.table, this::startFollowing);
+    keepFollowing(request.table);
     ShardRoute before = request.route;
     ShardRoute route = map.routeFor(request.row);
     if (route == null) {
@@ -151,9 +154,24 @@ final class RequestRouting {
     }
   }
 
+  /** For a request that is in trouble, in case the watch of its table's map was lost. */
+  void keepFollowing(String table) {
+    ShardMapWatcher watcher = watchers.get(table);
+    if (watcher != null) {
+      watcher.askAgainIfLost();
+    }
+  }
+
+  private void stopFollowing(String table) {
+    maps.remove(table);
+    watchers.remove(table);
+  }
+
   private ShardMap startFollowing(String table) {
     var map = new ShardMap(table);
-    new ShardMapWatcher(map, watches, environment, turns, new MapListener()).ask();
+    var watcher = new ShardMapWatcher(map, watches, environment, turns, new MapListener());
+    watchers.put(table, watcher);
+    watcher.ask();
     return map;
   }
 
@@ -183,13 +201,13 @@ final class RequestRouting {
 
     @Override
     public void denied(ShardMap map) {
-      maps.remove(map.table);
+      stopFollowing(map.table);
       map.forget().forEach(request -> ends.giveUp(request, Reason.DENIED, RequestEnds.DENIED));
     }
 
     @Override
     public void notFound(ShardMap map, long askedBelow) {
-      maps.remove(map.table);
+      stopFollowing(map.table);
       for (Request request : map.forget()) {
         if (request.number < askedBelow) {
           ends.giveUp(request, Reason.NO_SUCH_TABLE, "there is no table '" + map.table + "'");

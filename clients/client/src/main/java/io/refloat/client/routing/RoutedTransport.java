@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,12 @@ record RoutedTransport(
   public Scans scansWithOneTimeout(String table) {
     long now = environment.nanos();
     return scan -> submit(Request.scan(table, pin, scan, now));
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> answer)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return environment.awaitUnlessLost(answer, router.timeout);
   }
 
   private CompletableFuture<ScanReply> submit(Request request) {

@@ -31,7 +31,7 @@ public final class Router implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final DirectReads directReads;
   private final Environment environment;
-  private final Duration timeout;
+  final Duration timeout;
   private final long windowNanos;
   final long maxOutstandingBytes;
 
@@ -148,6 +148,7 @@ public final class Router implements AutoCloseable {
     while ((first = outstanding.firstDue()) != null
         && now - first.beganNanos >= timeout.toNanos()) {
       routing.loadOf(first).timedOut();
+      routing.keepFollowing(first.table);
       ends.giveUp(
           first,
           Reason.TIMED_OUT,

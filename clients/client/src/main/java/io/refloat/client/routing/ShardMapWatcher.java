@@ -11,9 +11,15 @@ import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link ShardMap} up to date, with one watch at a time, until the table is not found. */
+/**
+ * Keeps a {@link ShardMap} up to date until the table is not found. Each answer leads to the next
+ * question. An application's full heap can break that chain, so a question may be asked again.
+ */
 final class ShardMapWatcher {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(32), Duration.ofSeconds(1));
 
@@ -45,8 +51,16 @@ final class ShardMapWatcher {
   private final CombiningLock turns;
   private final Listener listener;
 
-  /** In a row. Used by one watch at a time. */
-  private int refusals;
+  /** Odd during an update. Only the first answer to the questions of a round is applied. */
+  private final AtomicLong round = new AtomicLong();
+
+  /** In a row. */
+  private final AtomicInteger refusals = new AtomicInteger();
+
+  /** Used only in turns. */
+  private long askedNanos;
+
+  private record Question(WatchMapRequest request, long round, long askedBelow) {}
 
   ShardMapWatcher(
       ShardMap map,
@@ -63,49 +77,95 @@ final class ShardMapWatcher {
 
   /** Called in a turn. */
   void ask() {
-    if (listener.isClosed()) {
+    askUnless(() -> false);
+  }
+
+  /** Called in a turn, for a request that an outdated map may be holding up. */
+  void askAgainIfLost() {
+    if (environment.nanos() - askedNanos > MapWatches.LOST_AFTER.toNanos()) {
+      askUnless(() -> watches.keepsWatching(map.table));
+    }
+  }
+
+  private void askUnless(BooleanSupplier isNeedless) {
+    long present = round.get();
+    if (listener.isClosed() || present % 2 == 1) {
       return;
     }
-    WatchMapRequest request = map.whatIsKnown().build();
-    long askedBelow = listener.nextNumber();
+    askedNanos = environment.nanos();
+    var question = new Question(map.whatIsKnown().build(), present, listener.nextNumber());
     turns.afterwards(
-        () ->
+        () -> {
+          if (!isNeedless.getAsBoolean()) {
             Callbacks.whenDone(
-                MapUpdate.fetch(request, watches::watch),
-                (news, failure) -> heard(askedBelow, news, failure)));
+                MapUpdate.fetch(question.request(), watches::watch),
+                (news, failure) -> heard(question, news, failure));
+          }
+        });
   }
 
-  private void heard(long askedBelow, @Nullable MapUpdate news, @Nullable Throwable failure) {
+  private void heard(Question question, @Nullable MapUpdate news, @Nullable Throwable failure) {
+    if (question.round() != round.get()) {
+      return;
+    }
     if (news == null) {
-      failed(askedBelow, Status.fromThrowable(Objects.requireNonNull(failure)).getCode());
+      failed(question, Status.fromThrowable(Objects.requireNonNull(failure)).getCode());
     } else if (news.pages().stream().mapToLong(ByteString::size).sum() > MOST_BYTES_IN_PLACE) {
-      environment.startDedicated("update-map", () -> apply(askedBelow, news));
+      environment.startDedicated("update-map", () -> apply(question, news));
     } else {
-      apply(askedBelow, news);
+      apply(question, news);
     }
   }
 
-  private void apply(long askedBelow, MapUpdate news) {
+  private void apply(Question question, MapUpdate news) {
+    Runnable update =
+        () -> {
+          listener.heard(news.schema());
+          map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
+        };
     try {
-      listener.heard(news.schema());
-      map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
+      if (!endRound(question, update)) {
+        return;
+      }
     } catch (RuntimeException | Error e) {
-      failed(askedBelow, Status.Code.INTERNAL);
+      askLater(refusals.incrementAndGet());
       throw e;
     }
-    refusals = 0;
+    refusals.set(0);
     turns.take(this::ask);
   }
 
-  private void failed(long askedBelow, Status.Code code) {
-    if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
-      turns.take(() -> listener.notFound(map, askedBelow));
-    } else if (code == Status.Code.PERMISSION_DENIED) {
-      turns.take(() -> listener.denied(map));
-    } else {
-      // A call that found no coordinator has waited already, and burdened none.
-      refusals = code == Status.Code.DEADLINE_EXCEEDED ? 0 : refusals + 1;
-      environment.after(BACKOFF.after(refusals, environment.random()), () -> turns.take(this::ask));
+  /** False, with nothing done, if another answer came first. */
+  private boolean endRound(Question question, Runnable update) {
+    if (!round.compareAndSet(question.round(), question.round() + 1)) {
+      return false;
     }
+    try {
+      update.run();
+      return true;
+    } finally {
+      round.incrementAndGet();
+    }
+  }
+
+  private void failed(Question question, Status.Code code) {
+    if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
+      turns.take(() -> endRound(question, () -> listener.notFound(map, question.askedBelow())));
+    } else if (code == Status.Code.PERMISSION_DENIED) {
+      turns.take(() -> endRound(question, () -> listener.denied(map)));
+    } else if (code == Status.Code.DEADLINE_EXCEEDED) {
+      // A call that found no coordinator has waited already, and burdened none.
+      refusals.set(0);
+      askLater(0);
+    } else {
+      askLater(refusals.incrementAndGet());
+    }
+  }
+
+  private void askLater(int refused) {
+    long present = round.get();
+    environment.after(
+        BACKOFF.after(refused, environment.random()),
+        () -> turns.take(() -> askUnless(() -> round.get() != present)));
   }
 }

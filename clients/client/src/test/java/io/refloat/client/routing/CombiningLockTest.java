@@ -140,6 +140,26 @@ class CombiningLockTest {
     assertThat(request).as("the request").isDone();
   }
 
+  @Test
+  void aThreadThatOverflowsItsStackDoesNotKeepTheLock() throws InterruptedException {
+    for (int i = 0; i < 50; i++) {
+      Thread.ofPlatform()
+          .stackSize(256 << 10)
+          .uncaughtExceptionHandler((_, _) -> {})
+          .start(this::recurse)
+          .join();
+
+      turns.takeOrLeave(1, () -> ran.add(0));
+      assertThat(ran).hasSize(i + 1);
+    }
+  }
+
+  @SuppressWarnings("InfiniteRecursion")
+  private void recurse() {
+    turns.takeOrLeave(1, () -> {});
+    recurse();
+  }
+
   private static void holdUntil(CompletableFuture<Void> begun, CompletableFuture<Void> mayEnd) {
     begun.complete(null);
     mayEnd.join();

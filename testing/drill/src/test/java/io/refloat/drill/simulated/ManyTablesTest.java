@@ -5,17 +5,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.admin.WatchMapsReply;
 import io.refloat.protocol.admin.WatchMapsRequest;
 import io.refloat.simulation.SimulatedNode;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +70,21 @@ class ManyTablesTest {
           user.followsAMove();
 
           assertThat(user.losesNextNews).isFalse();
+        });
+  }
+
+  /** As when the application's heap is full just as an answer comes. */
+  @Test
+  void aSessionThatHasStoppedCallingIsMadeAgain() {
+    PlainCluster.run(
+        cluster -> {
+          var user = new User(cluster, true);
+          cluster.sleep(ofSeconds(5));
+          user.losesNextThread = true;
+          cluster.sleep(ofSeconds(15));
+          assertThat(user.losesNextThread).isFalse();
+
+          user.followsAMove();
         });
   }
 
@@ -143,6 +161,7 @@ class ManyTablesTest {
     final RefloatClient client;
     int calls;
     boolean losesNextNews;
+    boolean losesNextThread;
     boolean isAlwaysForgotten;
     private final PlainCluster cluster;
 
@@ -165,9 +184,23 @@ class ManyTablesTest {
                   .thenApply(User.this::unlessLost);
             }
           };
+      Environment environment =
+          Reflection.newProxy(
+              Environment.class,
+              (_, method, arguments) -> {
+                if (losesNextThread && method.getName().equals("startDedicated")) {
+                  losesNextThread = false;
+                  arguments[1] = (Runnable) () -> {};
+                }
+                try {
+                  return method.invoke(node, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getTargetException();
+                }
+              });
       client =
           RefloatClient.connect(
-              List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, network, node);
+              List.of(PlainCluster.COORDINATOR), ClientOptions.DEFAULT, network, environment);
       for (String table : TABLES) {
         cluster.create(table, 1);
         client.table(table).write(RowChange.of("r").put("f", "q", "v"));
