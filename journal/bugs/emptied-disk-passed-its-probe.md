@@ -8,8 +8,10 @@ Found by: an independent test of storage at `67bf8071`, as a lead from reading. 
 
 **Cause.** A copy that could not be made had the node make its folders again. The probe only asked whether the top one could be listed.
 
-**Fix.** Only a start makes those folders. The probe also fails if one of them has gone, or if the lock and the identity both have. So a busy node shows as `dead-disk` within 25 s, as an idle one did, and as the manual says. A missing lock alone does not count, since one careless script could then stop every node.
+**Fix.** The probe also fails if all of those folders have gone, or if the lock and the identity both have. Only a start then makes them again. So a busy node shows as `dead-disk` within 25 s, as an idle one did, and as the manual says. A missing lock alone does not count, since one careless script could then stop every node.
 
 **Test.** `DeadDiskTest.aDiskThatIsEmptiedUnderABusyNodeIsDeadUntilARestart` was seen to fail in all four of its cases.
+
+**A bug of our first fix.** It called a disk dead for any one missing folder. An independent test of that fix removed one empty folder on each node, as a cleaning script would, and within 40 s every disk was dead. A node now makes such folders again. `DeadDiskTest.norIsOneThatHasLostAnEmptyBucket` was seen to fail.
 
 **Cost.** Such a node needs a restart. Copies that vanish from a folder which is otherwise whole are left to the inventory, as before.

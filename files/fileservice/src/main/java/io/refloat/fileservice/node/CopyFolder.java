@@ -173,12 +173,18 @@ final class CopyFolder implements AutoCloseable {
         .toList();
   }
 
-  /** Fails once the disk has been unmounted or emptied. Only a start sets the folder up again. */
+  /**
+   * Fails once the disk has been unmounted or emptied, and then only a start sets the folder up
+   * again. If just some buckets have gone, as empty ones may, it makes them again.
+   */
   void requireInPlace() throws IOException {
     try (Stream<Path> buckets = Files.list(copies)) {
-      if (buckets.count() < BUCKETS
-          || (lock.look() == FolderLock.Found.NOTHING && Files.notExists(identity))) {
+      long left = buckets.count();
+      if (left == 0 || (lock.look() == FolderLock.Found.NOTHING && Files.notExists(identity))) {
         throw new IOException("its folder has been emptied; restart the node");
+      }
+      if (left < BUCKETS) {
+        makeBuckets();
       }
     }
   }
@@ -199,7 +205,12 @@ final class CopyFolder implements AutoCloseable {
   }
 
   private CopyFile make(SegmentId segment, Path path, OpenOption... options) throws IOException {
-    return new CopyFile(disk, segment, disk.open(path, options));
+    try {
+      return new CopyFile(disk, segment, disk.open(path, options));
+    } catch (NoSuchFileException e) {
+      requireInPlace();
+      throw e;
+    }
   }
 
   private void makeBuckets() throws IOException {

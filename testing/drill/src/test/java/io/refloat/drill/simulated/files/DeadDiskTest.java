@@ -118,6 +118,22 @@ class DeadDiskTest {
   }
 
   @Test
+  void norIsOneThatHasLostAnEmptyBucket() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        3,
+        it -> {
+          Path bucket = it.service.fileNodes.getFirst().files().path().resolve("copies-v1", "00");
+          Files.delete(bucket);
+          it.driver.sleep(LIMIT.multipliedBy(2));
+
+          assertThat(it.status().getFileNodesList()).allMatch(NodeInfo::getAlive);
+          assertThat(bucket).isDirectory();
+        });
+  }
+
+  @Test
   void fullDisksASlowDiskAndAPausedProcessAreNotDead() {
     RepairScenario.run(
         scratch,
