@@ -28,6 +28,8 @@ Claims were [at first not stored](successor-forgot-a-restores-room.md).
 
 The estimate also ignored racks. With three roomy nodes in one rack it gave 956 MiB, though the two other racks had 660 MiB free between them. It is now bounded by what the racks, and the zones, other than the roomiest can take. `RoomInRacksTest.roomThatOnlyOneRackHasDoesNotCount` was an expected failure until then.
 
+An independent test of that bound noticed that a node without a zone counted as a second roomy zone. In `RoomInRacksTest.norDoesANodeWithoutAZoneMakeASecondRoomyZone`, which was seen to fail, it raised the estimate from 28 to 416 MiB. Such nodes are now taken to stand in the roomiest zone. The cost is that a restore which would fit only with their help is refused until they have a zone.
+
 ## What is left
 
 Once only two racks have room, either may get a file's third copy, and the estimate supposes that the roomier does. To suppose the other would refuse restores that fit. The second case of `RoomInRacksTest` is the expected failure. No restore was run on such disks.

@@ -25,6 +25,7 @@ record RoomSurvey(NodeDirectory nodes) {
       racks.merge(rack, rooms.get(i), Double::sum);
       zones.merge(nodes.topology().zoneOf(rack), rooms.get(i), Double::sum);
     }
+    zones.remove(""); // nodes without a zone may stand in the roomiest
     return Longs.min(roomOf(rooms), mostAcross(racks.values()), mostAcross(zones.values()));
   }
 

@@ -33,6 +33,26 @@ class RoomInRacksTest {
   }
 
   @Test
+  void norDoesANodeWithoutAZoneMakeASecondRoomyZone() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        6,
+        6,
+        it -> {
+          it.service.fileNodes.stream()
+              .filter(node -> !node.rack.startsWith("zone-1/"))
+              .forEach(node -> node.disk().reportFree(LITTLE_BYTES));
+          it.driver.sleep(RepairScenario.WAIT);
+          long before = it.client.measureRoom();
+          it.service.addFileNode("rack-1").start();
+          it.driver.sleep(RepairScenario.WAIT);
+
+          assertThat(it.client.measureRoom()).isEqualTo(before);
+        });
+  }
+
+  @Test
   @KnownBug(id = "OT7", failsWith = "what the smaller rack would be sent")
   void theSmallerOfTwoRacksHasRoomForItsShareOfThirdCopies() {
     RepairScenario.runAtNewest(
