@@ -13,6 +13,8 @@ Found by: an independent test of the operator's work at `67bf8071`, as a lead fr
 **Tests.** `ZonesTest.norDoesItLetOneZoneAcknowledge` was seen to fail. Two more cases guard placement and the loss of a zone beside such a node.
 Our first fix did not call storage full when only one zone and such a node had room, which `soStorageIsFullWhenOnlyItAndOneZoneHaveRoom` showed.
 
+**A bug of the fix.** An independent test lost a zone beside such a node. Five logs then made and discarded 909 copies in 5 s, against 6 without it. A log sought a spare segment in one zone and that node, and then rejected it as not durable. Both steps now count zones alike. `ZonesTest.besideItIdleLogsStopMakingSparesAfterAZoneIsLost` was seen to fail.
+
 **Cost.** A cluster that is being given zones begins to move copies before its last rack has one.
 
 **What is unchanged.** With more nodes that lack a zone, or under three zones, a cluster looks like one that is being given zones, and `status` warns. Beside a node without a zone, a retirement is not refused for the sake of zones, since members of every build must apply that command alike.

@@ -152,7 +152,16 @@ record CopyPlacement(NodeDirectory nodes) {
 
   /** The best spread that allowed nodes in good standing could give. */
   Spread best(Predicate<FileNodeInfo> allowed) {
-    return spreadOf(candidates(allowed.and(node -> !isSuspect(node))));
+    return spreadOf(inGoodStanding(allowed));
+  }
+
+  /** The same, but nodes without a zone never make the second one. */
+  Spread surelyBest(Predicate<FileNodeInfo> allowed) {
+    return nodes.topology().sureSpreadOf(inGoodStanding(allowed).map(FileNodeInfo::rack).toList());
+  }
+
+  private Stream<FileNodeInfo> inGoodStanding(Predicate<FileNodeInfo> allowed) {
+    return candidates(allowed.and(node -> !isSuspect(node)));
   }
 
   /** Whether a node is silent or has been slow, or two others in its rack have been slow. */

@@ -157,10 +157,6 @@ final class FreeSpace {
   }
 
   private Spread spreadOf(Collection<FileNodeInfo> nodes) {
-    Spread spread = view.topology().spreadOf(nodes.stream().map(FileNodeInfo::rack));
-    return spread.zones() > 1
-            && view.topology().mayShareAZone(nodes.stream().map(FileNodeInfo::rack))
-        ? new Spread(spread.copies(), spread.racks(), 1)
-        : spread;
+    return view.topology().sureSpreadOf(nodes.stream().map(FileNodeInfo::rack).toList());
   }
 }

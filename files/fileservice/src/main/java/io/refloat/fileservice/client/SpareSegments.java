@@ -209,7 +209,7 @@ final class SpareSegments {
             other -> !areInOneZone(node, other),
             other -> !other.rack().equals(node.rack()),
             other -> !other.name().equals(node.name()))
-        .filter(allowed -> !placement.best(allowed).isBelow(least))
+        .filter(allowed -> !placement.surelyBest(allowed).isBelow(least))
         .findFirst();
   }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.refloat.environment.RackNames;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +56,14 @@ public record Topology(int zones) {
         Math.min(copies, Copysets.SIZE),
         Math.min(racksSeen.size(), Copysets.SIZE),
         Math.min(zonesSeen.size(), zones));
+  }
+
+  /** The same, but racks that name no zone never make the second one. */
+  public Spread sureSpreadOf(List<String> racks) {
+    Spread spread = spreadOf(racks.stream());
+    return spread.zones() > 1 && mayShareAZone(racks.stream())
+        ? new Spread(spread.copies(), spread.racks(), 1)
+        : spread;
   }
 
   /** Whether one zone's loss could take them all. A rack that names no zone may be in any. */

@@ -8,11 +8,15 @@ import io.refloat.environment.RackNames;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +196,30 @@ class ZonesTest {
   }
 
   @Test
+  void besideItIdleLogsStopMakingSparesAfterAZoneIsLost() {
+    RepairScenario.runAtNewest(
+        scratch,
+        3,
+        6,
+        6,
+        it -> {
+          Path copies = addNodeWithoutAZone(it).files().path().resolve("copies-v1");
+          LogWriter writer = it.startLog(LOG, 5);
+          for (StorageHost host : firstZone(it)) {
+            host.kill();
+          }
+          writer.append(new byte[1]).join();
+          it.driver.sleep(RepairScenario.WAIT.multipliedBy(3));
+
+          List<Path> settled = allIn(copies);
+          for (int look = 0; look < 500; look++) {
+            it.driver.sleep(Duration.ofMillis(4));
+            assertThat(allIn(copies)).isSubsetOf(settled);
+          }
+        });
+  }
+
+  @Test
   void aWholeZoneCannotRetire() {
     RepairScenario.runAtNewest(
         scratch,
@@ -207,6 +235,12 @@ class ZonesTest {
           assertThatThrownBy(() -> it.service.catalog.retire(names, false, RepairScenario.WAIT))
               .hasMessageContaining("in 3 zones");
         });
+  }
+
+  private static List<Path> allIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.toList();
+    }
   }
 
   private static FileNodeHost addNodeWithoutAZone(RepairScenario it) throws InterruptedException {
