@@ -485,6 +485,6 @@ These have the most to teach:
 | OT15 | [A shortage that had been cured cost a later undo](cured-shortage-stayed-accepted.md) | fixed |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
-| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed |
+| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | fixed |
 | GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |

@@ -1,6 +1,6 @@
 # Two seeds of the store's simulation had wrong times
 
-Ids: SD4, SD5. Status: fixed.
+Ids: SD4, SD5. Status: SD4 is fixed, and SD5 is open as a form of C44.
 
 Found by: the developers, in [1,000 fresh seeds](../runs/closing-runs-at-version-10.md) with the product of `99824313`.
 
@@ -21,12 +21,13 @@ The monotonic clock of one of two machines leaps by 84 s at the instant at which
 **Cause.** One server was suspended for 5.2 s, and every other process that knew the time died before it was corrected. So its clock was the only voice at the cold start.
 A clock counted as stopped only if it was behind the recorded time, and this one had since passed the record. It was taken to have run on, so the wall clocks of most machines were not followed at once. The error is as long as the suspension.
 
-**Fix.** If only one machine has a voice, and most wall clocks are ahead of it, the cold start may have lost time (`ColdStart.originBy`). The time then steps to those clocks at once, as after a stop of the whole cluster.
+**A fix that was undone.** If only one machine had a voice, and most wall clocks were ahead of it, we stepped to those clocks at once, as after a stop of the whole cluster.
+An independent test of that fix at `b54a3736` broke it on real processes (BT4). With one server left, all wall clocks jumped two hours ahead for half a minute as the other nodes started. Puts were stamped two hours ahead, even after the jump had ended.
 
-**Cost.** Most wall clocks that are ahead alike at such a cold start are followed without the usual minute's wait. That expires no cell that a server stamped.
+A machine whose monotonic clock stood still looks just like that jump, which is the argument of [C44](woken-machine-stamps-in-the-past.md). The old error ends within a minute, and the new one stayed in the rows, so we went back.
 
-**Test.** `LastClockStoodStillTest` found timestamps 30 s behind without the fix.
+**Test.** `LastClockStoodStillTest` finds timestamps 30 s behind, and is expected to fail.
 
-**The seed with the fix.** Laid over `99824313`, the fix makes the step with the cold start, and the timestamps are right. The run then **fails** 6 s further on, with a cell that is shown 5.09 s after its age.
+**The seed with that fix.** Laid over `99824313`, the fix makes the step with the cold start, and the timestamps are right. The run then **fails** 6 s further on, with a cell that is shown 5.09 s after its age.
 That is [N24](cells-do-not-age-while-the-cluster-is-off.md): no surviving process saw those 5.2 s pass, so they age no cell. The model excuses an outage from the last answer before it hears of a cold start.
 Here nothing was answered for 9.4 s, but the first answer overtook the heartbeat from which the model learns, so it excused only 82 ms. That makes the check too strict, and we have left it as it is.

@@ -120,12 +120,8 @@ final class ColdStart {
                 .filter(
                     it -> isOneWord && it >= known - limits.skew() && it < shown - limits.skew())
                 .orElse(shown));
-    // With nobody left to record the time, one that stood still need not be behind the record.
-    boolean seemsStopped =
-        isOneWord && byWalls.filter(it -> it > offset + limits.skew()).isPresent();
     boolean ranOn =
         earliest.isPresent()
-            && !seemsStopped
             && voices.stream()
                 .allMatch(it -> Math.abs(it.time().least() - offset) <= limits.skew());
     return new Origin(offset, !ranOn);

@@ -8,6 +8,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -19,7 +20,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LastClockStoodStillTest {
   @ParameterizedTest
   @EnumSource(names = {"WITHOUT_CLOCKS", "ON_THE_SAME_MACHINES"})
-  void timestampsFollowMostWallClocksAtOnce(Machines.Storage storage) {
+  @KnownBug(id = "C44", failsWith = "the picked timestamp")
+  void timestampsAreRightAtOnce(Machines.Storage storage) {
     Simulation.run(
         1,
         simulation -> {
@@ -43,6 +45,7 @@ class LastClockStoodStillTest {
           Table table = machines.clientOn(simulation.node("new-client")).table("t");
           table.write(RowChange.of("row").put("f", "q", "v"));
           assertThat(table.get("row").orElseThrow().cells().getFirst().timestampMicros())
+              .as("the picked timestamp")
               .isCloseTo(driver.wallMicros(), within(5_000_000L));
         });
   }
