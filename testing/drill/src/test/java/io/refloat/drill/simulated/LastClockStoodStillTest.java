@@ -13,15 +13,23 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /** The only machine whose processes have survived was suspended while the others were off. */
 class LastClockStoodStillTest {
-  @ParameterizedTest
-  @EnumSource(names = {"WITHOUT_CLOCKS", "ON_THE_SAME_MACHINES"})
+  @Test
   @KnownBug(id = "C44", failsWith = "the picked timestamp")
-  void timestampsAreRightAtOnce(Machines.Storage storage) {
+  void timestampsAreRightAtOnce() {
+    putAfterTheColdStart(Machines.Storage.ON_THE_SAME_MACHINES);
+  }
+
+  @Test
+  @KnownBug(id = "C44", failsWith = "the picked timestamp")
+  void soTheyAreIfStorageShowsNoClocks() {
+    putAfterTheColdStart(Machines.Storage.WITHOUT_CLOCKS);
+  }
+
+  private static void putAfterTheColdStart(Machines.Storage storage) {
     Simulation.run(
         1,
         simulation -> {
