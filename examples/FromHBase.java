@@ -1,3 +1,4 @@
+import static io.refloat.client.OperationRequest.alterTable;
 import static io.refloat.client.OperationRequest.createTable;
 import static io.refloat.client.OperationRequest.dropTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -99,14 +100,21 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
   private void copyLive(List<ByteString> splits) {
     String notes = notesTable();
     if (!exists(notes)) {
-      List<Family> families =
-          refloat.admin().table(target).families().stream()
-              .map(it -> new Family(it.name(), Integer.MAX_VALUE, Duration.ZERO))
-              .toList();
-      refloat.admin().run(createTable(notes, families, splits));
+      refloat.admin().run(createTable(notes, familiesWithoutLimits(target), splits));
+    }
+    var missing = new ArrayList<>(familiesWithoutLimits(target));
+    missing.removeAll(familiesWithoutLimits(notes));
+    if (!missing.isEmpty()) {
+      refloat.admin().run(alterTable(notes, missing, List.of()));
     }
     ranges(splits).parallelStream().forEach(this::fillIn);
     refloat.admin().run(dropTable(notes).purging());
+  }
+
+  private List<Family> familiesWithoutLimits(String table) {
+    return refloat.admin().table(table).families().stream()
+        .map(it -> new Family(it.name(), Integer.MAX_VALUE, Duration.ZERO))
+        .toList();
   }
 
   /** Has the versions that a live copy may have put, and has yet to look for in HBase again. */
@@ -129,7 +137,10 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
   private void fillIn(Scan range) {
     Table table = refloat.table(target).pinned();
     Table notes = refloat.table(notesTable()).pinned();
-    copyNoted(table, notes, leftByAnEarlierCopy(notes, range));
+    // Their values may be outdated, so none is put. The scan below copies what HBase has now.
+    List<Version> earlier = leftByAnEarlierCopy(notes, range);
+    inHBase(earlier, false).forEach(it -> takeBack(table, it));
+    forget(notes, earlier);
 
     var batch = new ArrayList<Version>();
     var bytes = new AtomicLong();
@@ -160,22 +171,22 @@ public record FromHBase(Connection hbase, TableName source, RefloatClient refloa
         .toList();
   }
 
-  private void copyBatch(Table table, Table notes, List<Version> batch) {
-    notes.writeAll(batch.stream().map(Version::put).toList());
-    copyNoted(table, notes, batch);
-  }
-
   /**
    * Writers change HBase first. So if it still has a version after our put, any delete of that has
    * yet to reach Refloat. Likewise for a put, if HBase still lacks a version that we took back.
    */
-  private void copyNoted(Table table, Table notes, List<Version> batch) {
+  private void copyBatch(Table table, Table notes, List<Version> batch) {
+    notes.writeAll(batch.stream().map(Version::put).toList());
     for (List<Version> left = batch; !left.isEmpty(); ) {
       left.stream().map(it -> putIfAbsent(table, it)).toList().forEach(CompletableFuture::join);
       List<Version> deleted = inHBase(left, false);
       deleted.forEach(it -> takeBack(table, it));
       left = inHBase(deleted, true);
     }
+    forget(notes, batch);
+  }
+
+  private static void forget(Table notes, List<Version> batch) {
     notes.writeAll(
         batch.stream().map(Version::row).distinct().map(it -> RowChange.of(it).deleteRow()).toList());
   }

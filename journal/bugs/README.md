@@ -36,7 +36,7 @@ These have the most to teach:
 | N20 | [An import does not notice lines that another program has dropped](dropped-lines-go-unnoticed.md) | open; its part GW20 is fixed, and OP7 in part |
 | N36 | [A wide row's read begins again whenever its shard moves](wide-row-begins-again-after-a-move.md) | open |
 | GW6, N4, CN16, CN24 | [HBase's filters were applied in another order than HBase's](hbase-client-reorders-filters.md). [More requests that `bigtable-hbase` alters were answered wrongly](hbase-client-drops-empty-bounds.md) | fixed where a gateway can tell |
-| CN25 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
+| CN25, BG3 | [`bigtable-hbase` loses ranges of rows and pages](hbase-client-loses-ranges-and-pages.md) | one of six is refused, and the rest are open |
 | CN30 | [`bigtable-hbase` drops an empty bound of a range of columns](hbase-client-drops-one-empty-bound.md) | open |
 | CN26, CN27, CN29 | [A full heap or a stack overflow strands other threads' requests](errors-of-the-jvm-strand-requests.md) | fixed in part |
 | CN28 | [Retries starve a near caller's large write](retries-starved-a-busy-row.md#what-is-left) | open |
@@ -89,7 +89,7 @@ These have the most to teach:
 | PC20 | [An alteration committed though it could never end](alteration-behind-an-unfenced-log.md) | fixed in part |
 | CH1, OT14 | [A drop waits a day for a log that is lost](drop-waits-a-day-for-a-lost-log.md) | fixed in part |
 | BK6, BK7, BK12, PC7 | [A prune, a deletion or a late coordinator destroyed a good backup](prune-destroyed-a-good-backup.md) | fixed in part |
-| OP7 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
+| OP7, BG4 | [What a failed scan had printed was imported as a whole table](failed-scan-looked-whole.md) | fixed in part |
 | CN11, BC2, CN18, CN19, CN23 | [A drop through a gateway was begun after its call had ended](stale-submission-was-carried-out.md) | fixed in part |
 | CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
@@ -487,4 +487,4 @@ These have the most to teach:
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
 | SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | fixed |
-| GW20 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |
+| GW20, BG2, BG5 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |

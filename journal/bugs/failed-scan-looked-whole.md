@@ -1,6 +1,6 @@
 # What a failed scan had printed was imported as a whole table
 
-Id: OP7 (N20). Status: fixed in part.
+Id: OP7, BG4 (N20). Status: fixed in part.
 
 Found by: an independent test of the operator's tools at `67bf8071`.
 
@@ -22,3 +22,5 @@ A file or socket takes no write whole, so a kill amid one can still end it just 
 **Tests.** `StoreCommandsTest.whatAFailedScanHasPrinted…` and `aFailedExportLeavesNoPart…` failed without the fix, as did `ExportProcessTest.aScanThatIsKilledAtAFullPipe…` and `soDoesOneThatIsKilled…`. `whatAScanLeavesThatIsKilledBeforeItsFirstRow…` is an expected failure.
 
 **Cost.** The output of a failed `scan --json` is no JSON value.
+
+**A bug that this caused (BG4).** An independent test at `b54a3736` found that `scan | head -n1` now exited with 1 on a small table, since the first cell was flushed in every format, and `head` left before the rest came. Only `--tsv` needs that flush, and only it has it now. The test is `ExportProcessTest.aSmallScanForPeople…`.

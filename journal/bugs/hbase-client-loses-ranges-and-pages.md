@@ -1,6 +1,6 @@
 # `bigtable-hbase` loses ranges of rows and pages
 
-Id: CN25. Status: one of six requests is now refused, and the rest are open.
+Id: CN25, BG3. Status: one of six requests is now refused, and the rest are open.
 
 Found by: an independent test of the clients at `c383f078`, which compared requests through `bigtable-hbase` 2.15.6 with HBase 2.6.4.
 
@@ -21,3 +21,8 @@ Found by: an independent test of the clients at `c383f078`, which compared reque
 **Tests.** `ForeignClientsTest.rangesOfRowsAreRefusedWithinAWhileMatchFilterButNotBesideIt` makes a request that was seen to get a wrong row without the fix. Each of the others has an expected failure there.
 
 **Cost.** Such a scan is refused even if its ranges cover every row.
+
+**A gap in that fix (BG3).** An independent test at `b54a3736` still got wrong rows if the ranges were an alternative within the `WhileMatchFilter`. The gateway looks only at the links of the chain itself. It is open: an attempt to look at all alternatives after the first label failed its tests, and was not kept. The expected failure is `rangesOfRowsAreAlsoRefusedAsAnAlternativeWithinAWhileMatchFilter`.
+
+That test also found scans whose `WhileMatchFilter` should end amid a row. HBase returns the row's cells so far. Through the library the row is left out, and with a `ColumnPaginationFilter` inside, every row passes.
+It is the library's scanner that ends such a scan, so we tried no fix. The first form has an expected failure.

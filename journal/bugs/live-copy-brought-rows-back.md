@@ -1,6 +1,6 @@
 # The live copy from HBase brought deleted rows back
 
-Id: GW20 (N20). Status: fixed.
+Id: GW20 (N20), BG2, BG5. Status: fixed.
 
 Found by: reading the example, whose manual warned of it.
 
@@ -27,3 +27,12 @@ We rejected a sweep that takes back whatever HBase lacks. It would delete rows t
 **Test.** `LiveCopyTest.theNextCopyTakesBackWhatAKilledOneHasLeftAndNothingElse` was seen to fail without the fix.
 
 **Cost.** One more put for each version and a delete for each row. A live copy now needs the role `admin`, as the other kind does.
+
+## Two bugs that the notes caused
+
+An independent test of that fix found both at `b54a3736`, with HBase 2.6.4.
+
+- **BG5.** A copy was killed, its cells were corrected at the same timestamps, and the table was truncated. The next copy put the noted versions again, so 2,670 of 9,000 rows had their old values. It now puts nothing from earlier notes, and only takes back what HBase lacks. Its scan copies the rest.
+- **BG2.** The notes got the target's families only when they were created. After a copy had failed for a missing family, every later one failed too, though the family had been added. Each copy now adds those that the notes lack.
+
+The last two tests of `LiveCopyTest` show them.

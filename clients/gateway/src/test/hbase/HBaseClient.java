@@ -155,6 +155,13 @@ void altered(Connection connection, String request) throws Exception {
       table.put(new Put(F).addColumn(F, Q, Q));
       expect("[f]", keys(table, new Scan().setFilter(new FilterList(rowsBeforeQ(), new WhileMatchFilter(valueLike("q"))))));
     }
+    case "while-in-ranges-or" -> {
+      var either = anyOf(rowsBeforeQ(), new PrefixFilter(F));
+      expectRefusal("WhileMatchFilter", () -> keys(table, new Scan().setFilter(new WhileMatchFilter(either))));
+      table.put(new Put(F).addColumn(F, Q, Q));
+      expect("[f]", keys(table, new Scan().setFilter(new FilterList(either, new WhileMatchFilter(valueLike("q"))))));
+    }
+    case "while-amid-row" -> expect("[q]", keys(table, new Scan().setFilter(new WhileMatchFilter(new FirstKeyOnlyFilter()))));
     case "page-or" -> expect("[q]", keys(table, new Scan().setFilter(anyOf(new PageFilter(1), new PrefixFilter(F), new PrefixFilter(G)))));
     case "two-pages" -> {
       table.put(new Put(G).addColumn(F, Q, Q));

@@ -216,6 +216,18 @@ class ForeignClientsTest {
     request("after-empty");
   }
 
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected a refusal")
+  void rangesOfRowsAreAlsoRefusedAsAnAlternativeWithinAWhileMatchFilter() throws Exception {
+    request("while-in-ranges-or");
+  }
+
+  @Test
+  @KnownBug(id = "CN25", failsWith = "expected [q], but got []")
+  void aWhileMatchFilterThatEndsAmidARowPassesItsCellsSoFar() throws Exception {
+    request("while-amid-row");
+  }
+
   private static void request(String altered) throws Exception {
     try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "altered", altered)) {
       client.awaitSuccess();

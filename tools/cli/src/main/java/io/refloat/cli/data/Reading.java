@@ -128,8 +128,9 @@ final class Reading {
         } else {
           print(key, cell, count == 0, output);
         }
-        // A check flushes. After the first, a scan that is killed cannot pass for an empty one.
-        if (count++ % CELLS_BETWEEN_CHECKS == 0 && out.checkError()) {
+        // A check flushes. After the first, an export that is killed cannot pass for an empty one.
+        count++;
+        if ((count % CELLS_BETWEEN_CHECKS == 0 || (asTsv && count == 1)) && out.checkError()) {
           throw new CommandFailure(
               "cannot write the output: its disk is full, or its reader has left");
         }

@@ -103,10 +103,19 @@ class ExportProcessTest {
     succeed("table create t --family f");
     succeed("put t row f:q v");
 
-    assertThat(flushesOfAScan()).first().isEqualTo("row\tf:q\tv");
+    assertThat(flushesOf("scan t --tsv")).first().isEqualTo("row\tf:q\tv");
   }
 
-  private List<String> flushesOfAScan() {
+  @Test
+  void aSmallScanForPeopleIsWrittenAtOnceSoThatHeadDoesNotFailIt() {
+    succeed("table create t --family f");
+    succeed("put t first f:q v");
+    succeed("put t second f:q v");
+
+    assertThat(flushesOf("scan t").getFirst()).contains("first", "second");
+  }
+
+  private List<String> flushesOf(String command) {
     var flushes = new ArrayList<String>();
     var out =
         new ByteArrayOutputStream() {
@@ -115,7 +124,7 @@ class ExportProcessTest {
             flushes.add(toString(UTF_8));
           }
         };
-    Invocation.printingTo(new PrintStream(out, false, UTF_8), words("scan t --tsv"));
+    Invocation.printingTo(new PrintStream(out, false, UTF_8), words(command));
     return flushes;
   }
 
