@@ -16,6 +16,7 @@ These have the most to teach:
 | RV4 | [A truncation keeps thousands of busy shards closed](truncation-pauses-busy-shards.md) | fixed in part |
 | N9 | [Giving up a damaged file took values for its structure](salvage-took-values-for-structure.md) | fixed in part |
 | ST11 | [Deleting rows does not end a full cluster's refusal of writes](full-disks-cannot-be-compacted.md) | open |
+| CO20 | [A purge frees nothing while its tokens have no room](purge-waits-for-room-for-tokens.md) | open |
 | PC11, N16 | [One slow writer holds up a later limit on age](slow-writer-holds-up-a-later-limit.md) | fixed in part |
 | C1, C4, C5, C6 | [Without a majority of right clocks, timestamps are wrong](timestamps-without-right-clocks.md) | fixed in part; the rest is in the fault model |
 | C31 | [The servers that are left may not hold every shard](survivors-cannot-hold-every-shard.md) | open |
@@ -101,6 +102,7 @@ These have the most to teach:
 | CN9 | [Large values on slow links were still cut off](slow-transfers-are-still-cut-off.md) | fixed in part |
 | RD1 | [A file that took over an hour to write could never be stored](slow-file-outlived-its-id.md) | fixed in part |
 | CO8 | [A standby that cannot read the lost log deposes the coordinator that has the state](blind-standby-defeats-the-rescue.md) | fixed in part |
+| OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | open |
 | RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
 | RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 
