@@ -8,6 +8,6 @@ Found by: an independent test of the operator's tools, on real processes.
 
 **Cause.** `IsolationCheck` makes a coordinator resign whether or not its log can be read. It then drops its ledger and replays from storage. [`LogRescue`](lost-procedure-log-went-unnoticed.md) acts only once storage calls the log lost.
 
-**Attempt.** The process kept the ledger with which it resigned until it had read the log that far, and stored it as a snapshot if a read failed before any successor had claimed. One simulation of this case passed with that. It was not taken in, since there was no time to run the tests of takeovers or the real processes on it, and it touches every resignation: any passing failure of a read would store a snapshot from memory.
+**Attempt.** The process kept the ledger with which it resigned until it had read the log that far, and stored it as a snapshot if a read failed before any successor had claimed. It was held back: nothing showed that it cures the bug, there was no time for an independent test, and it touches every resignation. Two ledgers would be in the heap, and any passing failure of a read would store a snapshot from memory.
 
-**Test.** None in CI. To show it in a simulation, kill the standby, the holders of the log's segment and then all servers, and restart the servers 20 s later.
+**Test.** None. A simulation that killed the standby, the holders of the segment in use and then all servers for 20 s passed with and without the change, so it does not show the bug. Why is not known.
