@@ -8,7 +8,7 @@ Begin with these:
 |---|---|
 | how a rack's loss goes at the full 600 servers | [Separate machines at version 8](separate-machines-at-version-8.md) |
 | how requests compare with HBase's | [Everyday requests at version 8](requests-at-version-8.md) |
-| what correctness cost in speed | [What the fixes up to version 10 cost](cost-at-version-10.md) |
+| what correctness cost in speed | [What the fixes up to `05d086c6` cost](cost-at-the-close.md) |
 | where further bugs may be | [The leads at version 8, and what came of them](leads-at-version-8.md) |
 
 In older pages, "the last round" means the fixes that followed `0c425d1a`.
@@ -34,6 +34,7 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [Everyday requests at version 7: gets double again, and are still behind HBase](requests-at-version-7.md)
 - [The write path's drills at version 8](writes-at-version-8.md)
 - [What a dashboard's reads cost](dashboards.md)
+- [What the fixes up to version 10 cost](cost-at-version-10.md)
 
 ## Independent checks of the promises
 
