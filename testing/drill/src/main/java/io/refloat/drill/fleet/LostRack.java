@@ -25,8 +25,8 @@ final class LostRack implements AutoCloseable {
   private final StandIns servers;
   private final Admin admin;
   private final List<StandIn> rack;
-  private final int orphans;
   private final List<LogWriter> logs = new ArrayList<>();
+  private int orphans;
   private long faultMicros;
 
   /** Gives each of them a real log, short and open, so that there is something to fence. */
@@ -36,7 +36,6 @@ final class LostRack implements AutoCloseable {
     // This one has no file node, whose answers would keep it from being found lost as a whole.
     String name = servers.all().get(StandIns.RACKS - 1).rack();
     rack = servers.all().stream().filter(server -> server.rack().equals(name)).toList();
-    orphans = rack.stream().mapToInt(server -> server.holdings().shardCount()).sum();
     for (StandIn server : rack) {
       String path = StorageLayout.serverLog(server.holdings().incarnation());
       logs.add(storage.createLog(new StoragePath(path)));
@@ -52,6 +51,8 @@ final class LostRack implements AutoCloseable {
   void lose() throws InterruptedException {
     faultMicros = Environment.system().wallMicros();
     rack.forEach(StandIn::fallSilent);
+    // Until now the balancer could move shards to and from them.
+    orphans = rack.stream().mapToInt(server -> server.holdings().shardCount()).sum();
     Stage.await("every orphan has an heir", () -> inherited() >= orphans);
     Stage.await("every orphan is open", () -> admin.status().getOfflineShards() == 0);
   }
