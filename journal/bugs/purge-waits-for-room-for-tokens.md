@@ -10,4 +10,4 @@ Found by: an independent test of the core at `c383f078`, on real processes.
 
 **No fix was tried.** Two were rejected by reading. To renew the table whenever disks are exhausted would forget the tokens, so a retry could bring a deleted write back. To admit files of 8 MB would let every flush and compaction take the room that is kept for logs. Storage would have to know which files free others.
 
-**Test.** None in CI. To show it in a simulation, write 70,000 rows with tokens to one shard, flush, exhaust the storage, truncate with `purging()`, and list the files.
+**Test.** `HeldUpOperationsTest.aPurgingTruncationMakesRoomThoughItsShardRemembersManyTokens` is the expected failure. The same steps pass without tokens.

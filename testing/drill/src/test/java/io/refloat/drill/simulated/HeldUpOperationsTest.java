@@ -19,10 +19,12 @@ import io.refloat.client.RowChange;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
 import io.refloat.coordinator.balancing.BalancerSettings;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -111,6 +113,44 @@ class HeldUpOperationsTest extends SnapshotTestCase {
 
           it.cluster().await("the truncation ends", () -> Admin.hasEnded(it.admin().operation(id)));
           assertThat(it.rows("t")).isEmpty();
+        });
+  }
+
+  @Test
+  @KnownBug(id = "CO20", failsWith = "files of the purged rows")
+  void aPurgingTruncationMakesRoomThoughItsShardRemembersManyTokens() {
+    purgeOnExhaustedDisks(true);
+  }
+
+  @Test
+  void aPurgingTruncationOfAFlushedTableMakesRoom() {
+    purgeOnExhaustedDisks(false);
+  }
+
+  private static void purgeOnExhaustedDisks(boolean withTokens) {
+    run(
+        it -> {
+          for (int round = 0; round < 70; round++) {
+            var batch = new ArrayList<RowChange>();
+            for (int row = 0; row < 1_000; row++) {
+              String key = "1-" + round + "-" + row;
+              RowChange put = RowChange.of(key).put("f", "q", "v");
+              batch.add(
+                  withTokens ? put.withIdempotencyToken(copyFromUtf8("token-" + key), 0, 0) : put);
+            }
+            it.table("t").writeAll(batch);
+          }
+          it.run(flushTable("t"));
+          it.cluster().sleep(Duration.ofSeconds(30));
+          it.cluster().storage.setCapacity(1 << 30);
+          it.cluster().storage.leaveFree(20 << 20);
+          List<StoragePath> old = it.files();
+
+          it.run(truncateTable("t").purging());
+          it.cluster().sleep(Duration.ofSeconds(90));
+
+          assertThat(it.rows("t")).isEmpty();
+          assertThat(it.files()).as("files of the purged rows").doesNotContainAnyElementsOf(old);
         });
   }
 
