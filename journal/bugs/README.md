@@ -105,6 +105,7 @@ These have the most to teach:
 | OT16 | [A coordinator resigns with the only copy of the state](resignation-drops-the-only-state.md) | open |
 | RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
 | RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
+| SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
 
 ## Fixed
 
