@@ -444,6 +444,7 @@ These have the most to teach:
 | OP10 | [The copies of a file node that nobody could call counted as sound](uncallable-node-counted-as-sound.md) | fixed |
 | ST12 | [One slow disk held up repair](slow-disk-held-up-repair.md) | fixed |
 | SD1 | [Files were still called lost after their copies had returned](returned-copies-were-still-called-lost.md) | fixed |
+| SD6 | [A deletion's late fence brought the log's name back](late-fence-of-a-deletion-brought-the-name-back.md) | fixed |
 | ST13 | [What a crash left behind a log was counted as damage](padding-was-reported-as-damage.md) | fixed |
 | F14 | [A good leader of the catalog was unseated while most members could not call out](good-catalog-leader-is-unseated.md) | fixed |
 | N19 | [A new catalog answered the clients of the one that it replaced](new-catalog-answered-strangers.md) | fixed |

@@ -75,17 +75,36 @@ final class FenceCalls {
    * NOT_FOUND}.
    */
   Log mark(StoragePath path, boolean mustExist) {
-    var request =
-        FenceRequest.newBuilder().setPath(path.name()).setIdIfFree(nodes.newId().toProto());
-    EntryReply reply;
+    return logIn(send(fenceOf(path), mustExist), path);
+  }
+
+  /**
+   * Marks a log that is to be deleted; empty if it is gone already. The catalog never takes an id
+   * twice, so with the log's own the request cannot bring the name back, however late it arrives.
+   */
+  Optional<Log> markForDeletion(LogRef log) {
+    EntryReply reply = send(fenceOf(log.path()).setIdIfFree(log.id()), false);
+    return reply.getOutcome() == Outcome.EXPIRED
+        ? Optional.empty()
+        : Optional.of(logIn(reply, log.path()));
+  }
+
+  private FenceRequest.Builder fenceOf(StoragePath path) {
+    return FenceRequest.newBuilder().setPath(path.name()).setIdIfFree(nodes.newId().toProto());
+  }
+
+  private EntryReply send(FenceRequest.Builder request, boolean mustExist) {
     if (nodes.allows(ClusterVersion.V6)) {
       request.setOnlyOnce(!mustExist && nodes.allows(ClusterVersion.V7));
-      reply = inBatch(EndLogsRequest.Part.newBuilder().setFence(request.setMustExist(mustExist)));
-    } else if (mustExist && !names.list(path.name(), "", 1).contains(path)) {
-      reply = EntryReply.newBuilder().setOutcome(Outcome.NOT_FOUND).build();
-    } else {
-      reply = names.call(CatalogGrpc.getFenceMethod(), request.build());
+      return inBatch(EndLogsRequest.Part.newBuilder().setFence(request.setMustExist(mustExist)));
     }
+    var path = new StoragePath(request.getPath());
+    return mustExist && !names.list(path.name(), "", 1).contains(path)
+        ? EntryReply.newBuilder().setOutcome(Outcome.NOT_FOUND).build()
+        : names.call(CatalogGrpc.getFenceMethod(), request.build());
+  }
+
+  private static Log logIn(EntryReply reply, StoragePath path) {
     if (reply.getOutcome() == Outcome.NOT_FOUND) {
       throw new StorageException(Reason.NOT_FOUND, "cannot fence " + path + ": it is missing");
     }

@@ -321,8 +321,9 @@ public final class FileService implements SharedStorage {
       if (!chain.isFinal()) {
         dropLostSegments(chain);
       }
-      SegmentChain fenced = chain.isFinal() ? chain : retries.call(() -> fenceOnce(path, false));
-      names.delete(path, fenced.log().getId());
+      Optional<SegmentChain> fenced =
+          chain.isFinal() ? Optional.of(chain) : retries.call(() -> fenceForDeletion(chain.ref()));
+      fenced.ifPresent(it -> names.delete(path, it.log().getId()));
     }
   }
 
@@ -409,8 +410,7 @@ public final class FileService implements SharedStorage {
             .filter(doomed.open()::contains)
             .map(it -> OpenSegment.sealed(SegmentId.of(it.getId()), FrameRange.EMPTY, List.of()))
             .toList();
-    if (!empty.isEmpty()) {
-      fences.mark(doomed.path(), false);
+    if (!empty.isEmpty() && fences.markForDeletion(doomed.ref()).isPresent()) {
       names.seal(doomed.ref(), empty);
     }
   }
@@ -480,6 +480,14 @@ public final class FileService implements SharedStorage {
             marking.toMillis(),
             marked.open().size());
     return sealed;
+  }
+
+  /** Empty if somebody else has deleted it. */
+  private Optional<SegmentChain> fenceForDeletion(LogRef doomed) {
+    return fences
+        .markForDeletion(doomed)
+        .map(log -> new SegmentChain(doomed.path(), log))
+        .map(marked -> marked.isFinal() ? marked : sealRest(marked));
   }
 
   private SegmentChain sealRest(SegmentChain marked) {
