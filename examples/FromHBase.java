@@ -1,6 +1,4 @@
-import static io.refloat.client.OperationRequest.alterTable;
-import static io.refloat.client.OperationRequest.createTable;
-import static io.refloat.client.OperationRequest.dropTable;
+import static io.refloat.client.OperationRequest.*;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.refloat.client.BulkLoad;
