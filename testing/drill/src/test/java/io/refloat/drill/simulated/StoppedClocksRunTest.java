@@ -1,6 +1,8 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.knownbug.KnownBug;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,5 +16,17 @@ class StoppedClocksRunTest {
   @MethodSource("seeds")
   void noCellGoesEarlyOrComesBackAndTheTablesServe(long seed) {
     StoppedClocksRun.of(seed);
+  }
+
+  @Test
+  @KnownBug(id = "SD8", failsWith = "ms ahead")
+  void noStampIsAheadAtSeed920040() {
+    StoppedClocksRun.of(920040);
+  }
+
+  @Test
+  @KnownBug(id = "SD8", failsWith = "ms ahead")
+  void noStampIsAheadAtSeed920366() {
+    StoppedClocksRun.of(920366);
   }
 }

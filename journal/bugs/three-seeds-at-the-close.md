@@ -1,0 +1,1 @@
+# Three seeds of the store failed at the close
