@@ -498,3 +498,12 @@ Somebody who wrote none of them read the changes up to `3c768446`, and the last 
 ## Giving up the end of a log (RD42)
 
 `SharedStorage.acceptLoss` was split in two. The case of `OldDisksTest` that gives up a log which was cut short now calls the second half, `acceptCutOff`. Its faults and assertions are the same.
+
+## The orphans of the fleet's lost rack
+
+`drill fleet` counted a rack's shards seconds before it fell silent, while the balancer was still moving shards. It then waited in vain for that many heirs, though the log showed all 40 servers recovered.
+It now counts at the moment of the silence. Both waits and all limits are unchanged. A second reader found that as strict, provided that falling silent leaves a stand-in its shards, which it does.
+
+## The last clock that stood still (SD5)
+
+`LastClockStoodStillTest` became an expected failure when [its fix was undone](bugs/two-seeds-with-wrong-times.md). Its faults and bounds are unchanged.

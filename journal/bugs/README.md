@@ -95,6 +95,7 @@ These have the most to teach:
 | CO15, BP2 | [A busy shard was never compacted between frequent loads](frequent-loads-stopped-compaction.md) | fixed in part |
 | RD25, BD1, BD2, BD3 | [A copy with a bad sector gave a sealer no answer](unreadable-copy-gave-no-answer.md) | open |
 | BG1 | [Retries through a gateway starved a busy row's other writers](retries-starved-a-busy-row.md) | fixed in part |
+| SD8, SD9 | [Three seeds of the store failed at the close](three-seeds-at-the-close.md) | open |
 | FO1 | [Two cases of the failover table took over ten seconds](two-failovers-took-over-ten-seconds.md) | open |
 | CN15 | [Dropping a family ended reads through a gateway that did not select it](other-familys-drop-ended-a-read.md) | fixed in part |
 | CL15 | [An application's full heap ended the thread of timers](full-heap-ended-the-timers.md) | fixed in part |
@@ -106,6 +107,7 @@ These have the most to teach:
 | RD42 | [A `lost abandon` that was rolled back had given data up](rolled-back-order-gave-data-up.md) | fixed in part |
 | RD45 | [A cluster of one or two racks cannot move to as many new ones](two-racks-cannot-give-way.md) | open |
 | SD7 | [A long grace for stragglers outlasts the trouble that called for it](grace-outlasted-the-uneven-disks.md) | open |
+| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
 
 ## Fixed
 
@@ -489,6 +491,5 @@ These have the most to teach:
 | OT15 | [A shortage that had been cured cost a later undo](cured-shortage-stayed-accepted.md) | fixed |
 | RD26, RD27 | [Old builds ran on unnoticed after finalizing](old-builds-ran-on-unnoticed.md) | fixed |
 | BT1, BT2 | [Marking a slow writer's puts lost some of them](marked-puts-were-lost.md) | fixed |
-| SD4, SD5 | [Two seeds of the store's simulation had wrong times](two-seeds-with-wrong-times.md) | fixed in part |
 | RR1 | [A rolling restart left a server short of its share](rolling-restart-left-a-server-short.md) | fixed |
 | GW20, BG2, BG5 | [The live copy from HBase brought deleted rows back](live-copy-brought-rows-back.md) | fixed |

@@ -7,6 +7,8 @@ Found by: the developers, in [the closing runs](../runs/closing-runs-at-version-
 - In `server/slow-processor`, a request waited 10.5 s. A dead server's shard went to the starved one, which was evicted after 8 s of its trouble, and not the usual 5.
 - In `standby/cut-outbound`, one waited 13.2 s. The sound standby began its takeover 6 s after the active coordinator's death, and was active 2.3 s later.
 
+[At `05d086c6`](../runs/last-closing-runs.md), with two cases at once on four busy cores, four failed. With the seed 224233183 a request waited 10.7 s in `server/slow-processor` and `rack/slow-processor`, and 11.9 s in `file-node/cut-from-restarted-file-nodes`. With 1765496630 one waited 12.0 s in `every-standby/cut-from-file-nodes`. These were not traced.
+
 No write was lost.
 
 ## Cause

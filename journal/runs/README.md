@@ -83,3 +83,4 @@ In older pages, "the last round" means the fixes that followed `0c425d1a`.
 - [Two wrong verdicts of the independent check of the promises](judges-at-version-9.md)
 - [Independent tests of the fixes at version 9](testers-at-version-9.md)
 - [Independent tests at version 10](testers-at-version-10.md), and [further ones with the first closing runs](closing-runs-at-version-10.md)
+- [The last independent tests and closing runs](last-closing-runs.md)
