@@ -22,7 +22,7 @@ The fixes of RR1, RD44, CN26, CN27 and CN29, and the mends of what the last thre
 Each of the 25 scenarios ran on a fresh seed, with [the mended judge](judges-at-version-9.md). None of 1.8 million acknowledged writes was lost, and no answer was wrong.
 `starved` **broke** by T1, with a wait of 62.3 s. The other 24 held.
 
-The seeds: .
+The seeds: `big` 670688847, `clocks` 241741633, `disks` 601461078, `few-clocks` 871377057, `full` 526079073, `gateway` 373431843, `heirs` 42692267, `mixed` 284398845, `one-host` 8480559, `pairs` 468321563, `partitions` 744980001, `power` 595171727, `racks` 319881895, `rows-calm` 818282787, `rows-clocks` 649455401, `rows-crashes` 351464581, `rows-cuts` 871596145, `rows-disks` 628054249, `rows-impatient` 537343999, `rows-power` 617550044, `rows-stalls` 824726375, `rows-storms` 792896010, `rows-wide` 354395427, `starved` 865372426, `storms` 820154732.
 
 ## The testers' programs
 
