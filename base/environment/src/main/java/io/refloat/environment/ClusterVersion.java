@@ -28,7 +28,11 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   public static final ClusterVersion V10 = new ClusterVersion(10);
 
   /** The newest that this build supports. */
-  public static final ClusterVersion NEWEST = V10;
+  public static final ClusterVersion NEWEST = new ClusterVersion(11);
+
+  public boolean allows(Feature feature) {
+    return number >= feature.since().number;
+  }
 
   public boolean isAfter(ClusterVersion other) {
     return number > other.number;

@@ -32,6 +32,11 @@ public final class VersionGate {
     return active().orElse(ClusterVersion.ROLLING_UPGRADES);
   }
 
+  /** Whether this process may write or send {@code feature}. */
+  public boolean allows(Feature feature) {
+    return activeAtLeast().allows(feature);
+  }
+
   /** Whether this process may write or send what {@code version} introduced. */
   public boolean allows(ClusterVersion version) {
     return !version.isAfter(activeAtLeast());

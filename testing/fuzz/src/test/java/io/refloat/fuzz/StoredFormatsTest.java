@@ -11,20 +11,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               10, eeb46b63",
-    "LOG_ENTRY,          10, 32dc4e14",
-    "BLOCK,              10, ca66ba06",
-    "COLUMN_BLOCK,       10, c99480a8",
-    "SORTED_FILE,        10, 066fd1d9",
-    "SUMMARIZED_FILE,    10, d7a7b5d9",
-    "DEDUP_TABLE,        10, e8264628",
-    "MANIFEST,           10, 9c999c05",
-    "LOCATOR,            10, ec289680",
-    "FRAMES,             10, cdf6962c",
-    "CATALOG_COMMAND,    10, 29aabcaa",
-    "CATALOG_SNAPSHOT,   10, 24fbc74e",
-    "PROCEDURE_LOG,      10, 5535849f",
-    "PROCEDURE_SNAPSHOT, 10, 82dae03e",
+    "EDIT,               11, eeb46b63",
+    "LOG_ENTRY,          11, 32dc4e14",
+    "BLOCK,              11, ca66ba06",
+    "COLUMN_BLOCK,       11, c99480a8",
+    "SORTED_FILE,        11, 066fd1d9",
+    "SUMMARIZED_FILE,    11, d7a7b5d9",
+    "DEDUP_TABLE,        11, e8264628",
+    "MANIFEST,           11, 9c999c05",
+    "LOCATOR,            11, ec289680",
+    "FRAMES,             11, cdf6962c",
+    "CATALOG_COMMAND,    11, 29aabcaa",
+    "CATALOG_SNAPSHOT,   11, 24fbc74e",
+    "PROCEDURE_LOG,      11, 5535849f",
+    "PROCEDURE_SNAPSHOT, 11, a4b28fdc",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

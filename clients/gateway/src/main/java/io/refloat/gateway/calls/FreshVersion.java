@@ -2,6 +2,7 @@ package io.refloat.gateway.calls;
 
 import io.refloat.client.Admin;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.environment.VersionGate;
 
 /**
@@ -15,6 +16,11 @@ public record FreshVersion(VersionGate known, Admin admin) {
       refresh();
     }
     return known.allows(needed);
+  }
+
+  /** Asks the coordinator before it says no. */
+  public boolean allows(Feature needed) {
+    return allows(needed.since());
   }
 
   public void refresh() {

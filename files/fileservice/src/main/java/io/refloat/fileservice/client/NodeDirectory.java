@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Feature;
 import io.refloat.environment.RetryPatience;
 import io.refloat.environment.SilentNodes;
 import io.refloat.environment.Timeouts;
@@ -86,6 +87,10 @@ final class NodeDirectory implements AutoCloseable {
 
   Network network() {
     return network;
+  }
+
+  boolean allows(Feature feature) {
+    return network.version().allows(feature);
   }
 
   boolean allows(ClusterVersion version) {

@@ -28,6 +28,7 @@ import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.environment.InheritedSteps;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.table.TableSchema;
@@ -40,7 +41,10 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link ClusterImage}. The same state always gives the same bytes. */
 final class ClusterImageFormat {
-  private static final int VERSION = 16;
+  private static final int VERSION = 17;
+
+  /** Written until the cluster is at version 11. */
+  private static final int BEFORE_V11 = 16;
 
   /** Written until the cluster is at version 10. It has no record of storage's room. */
   private static final int BEFORE_V10 = 15;
@@ -139,7 +143,10 @@ final class ClusterImageFormat {
     if (ClusterVersion.V9.isAfter(active)) {
       return BEFORE_V9;
     }
-    return ClusterVersion.V10.isAfter(active) ? BEFORE_V10 : VERSION;
+    if (ClusterVersion.V10.isAfter(active)) {
+      return BEFORE_V10;
+    }
+    return active.allows(Feature.SNAPSHOT_FORMAT_17) ? VERSION : BEFORE_V11;
   }
 
   static ClusterImage read(StateDecoder in) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Waker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -260,6 +261,11 @@ public final class ClusterState {
   /** The size of the edits that closed shards have handed over, and nobody has flushed yet. */
   public long handoverBytes() {
     return handoverBytes;
+  }
+
+  /** What the procedure log, its snapshots and replay go by, and not by a process's gate. */
+  public boolean allows(Feature feature) {
+    return version().active().allows(feature);
   }
 
   /** Whether rows may be cleared, and files loaded, over edits that have been handed over. */

@@ -1,0 +1,39 @@
+package io.refloat.environment;
+
+/**
+ * Something that a node may store or send only once the cluster's version allows it, because an
+ * older build would misread it. Ask before writing or sending, and never before reading. The order
+ * of the constants means nothing, and they are grouped by subject.
+ */
+public enum Feature {
+  // The procedure log and the coordinator's snapshot
+
+  /** Format 17 of the coordinator's snapshot. */
+  SNAPSHOT_FORMAT_17(11),
+
+// Tables and their operations
+
+// Changes, conditions and filters
+
+// Clients' calls
+
+// The cluster's time
+
+// Files, garbage and room
+
+// Lost data and fences
+
+// Backups
+;
+
+  private final int since;
+
+  Feature(int since) {
+    this.since = since;
+  }
+
+  /** The first version that allows it. */
+  public ClusterVersion since() {
+    return new ClusterVersion(since);
+  }
+}
