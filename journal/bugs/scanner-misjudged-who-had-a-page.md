@@ -1,6 +1,6 @@
 # A scanner misjudged whether its caller had a page
 
-Id: CN4, CN12. Status: fixed, but for one case that no scanner can see.
+Id: CN4, CN12. Status: fixed. [The cure](#the-cure-a-page-leads-to-the-next) replaced the call, and what stands before it here is the history of the old one.
 
 Found by: an independent test of clients at `3267f43f`, which tried to break the fixes of CL2 and CL3 on real processes.
 
@@ -52,3 +52,20 @@ and `aStageMayAskForTheNextPageBeforeItLooksAtItsOwnWhileAnotherThreadPolls` wer
 
 Callers of the first two kinds get an error where they got a short scan. So does one that takes pages by callbacks and first looks at them out of order, which used to work.
 The scanner keeps every page that was asked for and not looked at, until a later one is.
+
+## The cure: a page leads to the next
+
+The argument above is sound, and its conclusion was wrong. It shows that no rule can repair a call that moves a hidden cursor. We took that for a limit, and wrote it into the fault model. But the call was ours to change.
+`nextPageAsync` is gone. A `Page` is a value with `rows()` and `next()`, so the caller holds the position, and one who has lost a page still has the page before it. Nothing has to judge who has seen what.
+`OfferedPage`, with its 288 lines and its subclass of `CompletableFuture`, went with the call, and so did both uses of `ABORTED` and an exemption in `ArchitectureTest`.
+
+`ScanCursor` is where a scan stands, as an immutable record with a function from a reply to the next cursor. `PageFetch` runs one try at a page at a time, and keeps its result.
+
+| option, all judged by reasoning | verdict |
+|---|---|
+| Each `next()` sends a request of its own | A caller whose wait is shorter than a fetch would never get a page, and a large row would be begun again after each timeout |
+| A page remembers the next page | Whoever keeps the first page, as a scanner does, then keeps every row of the scan |
+| A page remembers the next page's rows and cursor, and each caller gets a new `Page` around them | Chosen. Asking twice joins one fetch, and a page keeps at most two pages' rows |
+| Keep `nextPageAsync` beside it | It would still skip pages |
+
+`PageTest.everyPageThatIsLostComesAgainAndIsFetchedOnce` loses every page of a scan in each of nine ways, and checks the rows and the number of requests. The last way is the one that was marked as a known bug, and failed on the old call.

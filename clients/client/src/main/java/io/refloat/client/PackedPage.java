@@ -29,9 +29,7 @@ final class PackedPage extends AbstractList<Row> implements RandomAccess {
     if (reply.getPackedCount() > 0) {
       return new PackedPage(reply.getPackedRows(), reply.getPackedCount());
     }
-    var rows = new ArrayList<Row>(reply.getRowsCount());
-    reply.getRowsList().forEach(row -> rows.add(Row.of(row)));
-    return rows;
+    return reply.getRowsList().stream().map(Row::of).toList();
   }
 
   @Override

@@ -314,10 +314,10 @@ public final class Table {
           Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
     }
     // It needs no pin: the server has the row begun again if its table or families have changed.
-    return scanner(Scan.row(row.getKey()).select(cells))
-        .withOneTimeout()
-        .nextPage(pieces)
-        .thenApply(rows -> rows.stream().findFirst());
+    ScanCursor start = ScanCursor.atStartOf(Scan.row(row.getKey()).select(cells));
+    return new PageFetch(pageSource(), PageFetch.AfterNoRows.GO_ON_IN_THE_SAME_TIMEOUT, start)
+        .fetch(pieces)
+        .thenApply(page -> page.rows().stream().findFirst());
   }
 
   /**
@@ -325,12 +325,12 @@ public final class Table {
    * The scan is {@linkplain #pinned pinned}.
    */
   public Scanner scan(Scan scan) {
-    return pinned().scanner(scan);
+    return new Scanner(pinned().pageSource(), scan);
   }
 
-  private Scanner scanner(Scan scan) {
-    return new Scanner(
-        router, callbacks, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
+  private PageFetch.Source pageSource() {
+    return new PageFetch.Source(
+        router, callbacks, name, pieceListener, () -> caller != null && caller.left.isDone());
   }
 
   private <T> T sendAndAwait(Supplier<CompletableFuture<T>> request, boolean changes) {

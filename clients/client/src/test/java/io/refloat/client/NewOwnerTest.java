@@ -127,7 +127,7 @@ class NewOwnerTest {
                         scene
                             .table
                             .scan(Scan.range(ByteString.copyFromUtf8(start), ByteString.EMPTY))
-                            .nextPageAsync();
+                            .firstPageAsync();
                   });
           scene.pass(ofSeconds(10));
 

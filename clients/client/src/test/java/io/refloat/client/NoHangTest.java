@@ -107,7 +107,7 @@ class NoHangTest {
                     .asRuntimeException();
               };
 
-          assertThat(failureOf(simulation, cluster.table().scan(Scan.all()).nextPageAsync()))
+          assertThat(failureOf(simulation, cluster.table().scan(Scan.all()).firstPageAsync()))
               .hasMessageContaining("too many parts")
               .returns(Code.INVALID, RefloatException::code);
         });

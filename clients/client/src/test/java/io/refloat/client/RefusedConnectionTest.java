@@ -31,8 +31,8 @@ class RefusedConnectionTest {
           var cluster = new ScriptedCluster(simulation);
           cluster.assign(1, "", "", cluster.addServer());
           Table table = cluster.connect(ClientOptions.DEFAULT, Refuser::new).table("t");
-          List<CompletableFuture<List<Row>>> scans =
-              Stream.generate(() -> table.scan(Scan.prefix("a")).nextPageAsync())
+          List<CompletableFuture<Page>> scans =
+              Stream.generate(() -> table.scan(Scan.prefix("a")).firstPageAsync())
                   .limit(backlog)
                   .toList();
           simulation.await("some have failed", ofSeconds(10), () -> deepestStack > 0);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.ScriptedCluster.Server;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
@@ -17,8 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Spliterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,75 +25,10 @@ import org.junit.jupiter.api.Test;
 
 class ScannerTest {
   /** Row "c" has five columns and the others one. A reply holds one row, and two of its columns. */
-  private static final List<String> CELLS =
-      List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
+  static final List<String> CELLS = List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
 
   @Test
-  void aPageComesAgainThoughAStageWatchedForItsEndAfterAWaitInVain() {
-    afterGivingUpAPage(
-        scanner -> {
-          var page = scanner.nextPageAsync();
-          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          page.handle((_, _) -> true).join();
-        });
-  }
-
-  @Test
-  void aStageThatWasStillQueuedDoesNotGetRowsThatHaveComeAgain() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var queued = new CompletableFuture<Runnable>();
-          var late = scanner.nextPageAsync().thenApplyAsync(List::copyOf, queued::complete);
-          Runnable work = queued.join();
-          assertThatThrownBy(() -> late.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-
-          var again = scanner.nextPageAsync();
-          work.run();
-
-          assertThat(late).isCompletedExceptionally();
-          assertThat(again.join()).flatMap(ScannerTest::namesOf).containsExactly("a1");
-        });
-  }
-
-  @Test
-  void thePositionPassesNoPageThatNobodyHasRead() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var start = scanner.position();
-          CompletableFuture.allOf(scanner.nextPageAsync()).join();
-          assertThat(scanner.position()).isEqualTo(start);
-          var second = scanner.nextPageAsync();
-          CompletableFuture.allOf(second).join();
-          assertThat(scanner.position()).isEqualTo(start);
-
-          assertThat(second.join()).isNotEmpty();
-
-          assertThat(scanner.position()).isNotEqualTo(start);
-        });
-  }
-
-  @Test
-  void thePositionStaysBeforeAnUnreadPageThatAStageTookAndGaveUp() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var start = scanner.position();
-          CompletableFuture.allOf(scanner.nextPageAsync()).join();
-          var stage = scanner.nextPageAsync().thenApply(List::size);
-          assertThatThrownBy(() -> stage.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          CompletableFuture.allOf(stage).join();
-
-          assertThat(scanner.position()).isEqualTo(start);
-        });
-  }
-
-  @Test
-  void andBeforeTheRowsThatAnIteratorHasLeft() {
+  void thePositionIsBeforeTheRowsThatAnIteratorHasLeft() {
     Simulation.run(
         1,
         simulation -> {
@@ -108,23 +40,8 @@ class ScannerTest {
 
           scanner.iterator().next();
           assertThat(scanner.position()).contains(copyFromUtf8("b"));
-          scanner.nextPageAsync().cancel(false);
+          scanner.firstPageAsync().cancel(false);
           assertThat(scanner.position()).contains(copyFromUtf8("b"));
-        });
-  }
-
-  @Test
-  void aPageThatIsTakenByResultNowDoesNotComeAgain() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var page = scanner.nextPageAsync();
-          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          CompletableFuture.allOf(page).join();
-          List<Row> first = page.resultNow();
-
-          assertThat(scanner.nextPageAsync().join()).doesNotContainAnyElementsOf(first);
         });
   }
 
@@ -149,109 +66,15 @@ class ScannerTest {
           var served =
               Stream.generate(
                       () ->
-                          pinned.scan(Scan.all()).nextPageAsync().handle((rows, _) -> rows != null))
+                          pinned
+                              .scan(Scan.all())
+                              .firstPageAsync()
+                              .handle((rows, _) -> rows != null))
                   .limit(2)
                   .toList();
 
           assertThat(served).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
         });
-  }
-
-  @Test
-  void aPageThatOnlyASideStageHasReadIsNotSkipped() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var page = scanner.nextPageAsync();
-          var counted = page.thenApply(List::size);
-          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          counted.join();
-
-          assertThatThrownBy(scanner.nextPageAsync()::join).hasMessageContaining("cannot tell");
-
-          assertThat(page.thenApply(List::copyOf).join()).doesNotContain(scanner.iterator().next());
-        });
-  }
-
-  @Test
-  void norIsOneWhoseStageIsStillAtWork() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var read = scanner.nextPageAsync().thenApply(List::copyOf);
-          var slow = read.thenCompose(_ -> new CompletableFuture<>());
-          read.join();
-          assertThatThrownBy(() -> slow.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-
-          assertThatThrownBy(scanner.nextPageAsync()::join).hasMessageContaining("cannot tell");
-        });
-  }
-
-  @Test
-  void aStageAsksForTheNextPageThoughAnotherThreadPollsForItsEnd() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var first = scanner.nextPageAsync().thenApply(List::copyOf);
-          var second = first.thenCompose(_ -> scanner.nextPageAsync());
-          assertThatThrownBy(() -> second.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-
-          assertThat(second.join()).isNotEmpty().doesNotContainAnyElementsOf(first.join());
-        });
-  }
-
-  @Test
-  @KnownBug(id = "CN4", failsWith = "but was: [\"b1\"")
-  void aPageThatAStageReadForAFutureOfTheCallersOwnComesAgain() {
-    afterGivingUpAPage(
-        scanner ->
-            CompletableFuture.completedFuture(1)
-                .thenCompose(_ -> scanner.nextPageAsync().thenApply(List::copyOf))
-                .completeExceptionally(new TimeoutException()));
-  }
-
-  @Test
-  void rowsThatNobodyLookedAtLeadTheNextPageAndLeaveTheirOwn() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var first = scanner.nextPageAsync();
-          CompletableFuture.allOf(first).join();
-          CompletableFuture.allOf(scanner.nextPageAsync()).join();
-
-          assertThat(scanner.nextPageAsync().join())
-              .flatMap(ScannerTest::namesOf)
-              .isEqualTo(CELLS.subList(0, 7));
-          assertThatThrownBy(first.join()::size).hasMessageContaining("a later page");
-        });
-  }
-
-  @Test
-  void aStageMayAskForTheNextPageBeforeItLooksAtItsOwnWhileAnotherThreadPolls() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var first = scanner.nextPageAsync();
-          var second = first.thenCompose(_ -> scanner.nextPageAsync());
-          assertThatThrownBy(() -> second.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          CompletableFuture.allOf(second).join();
-
-          assertThat(first.join()).flatMap(ScannerTest::namesOf).containsExactly("a1");
-          assertThat(second.join()).flatMap(ScannerTest::namesOf).containsExactly("b1");
-        });
-  }
-
-  @Test
-  void aPageThatWasOnlyPassedToAFutureOfTheCallersOwnComesAgain() {
-    afterGivingUpAPage(
-        scanner ->
-            CompletableFuture.completedFuture(1)
-                .thenCompose(_ -> scanner.nextPageAsync())
-                .completeExceptionally(new TimeoutException()));
   }
 
   @Test
@@ -287,7 +110,7 @@ class ScannerTest {
           server.node.pause();
           Table table = cluster.table();
           var pages =
-              Stream.generate(() -> table.scan(Scan.all()).nextPageAsync()).limit(500).toList();
+              Stream.generate(() -> table.scan(Scan.all()).firstPageAsync()).limit(500).toList();
           simulation.driver().sleep(Duration.ofSeconds(1));
           server.node.resume();
           pages.forEach(CompletableFuture::join);
@@ -544,76 +367,6 @@ class ScannerTest {
   }
 
   @Test
-  void aScannerThatWasInterruptedGoesOnWithThePageThatItWaitedFor() {
-    afterGivingUpAPage(
-        scanner -> {
-          Thread.currentThread().interrupt();
-          assertThatThrownBy(scanner.iterator()::hasNext).hasMessageContaining("interrupted");
-          assertThat(Thread.interrupted()).isTrue();
-        });
-  }
-
-  @Test
-  void aPageThatItsCallerCancelledComesAgain() {
-    afterGivingUpAPage(scanner -> scanner.nextPageAsync().cancel(false));
-  }
-
-  @Test
-  void aPageThatItsCallerCompletedComesAgain() {
-    afterGivingUpAPage(scanner -> scanner.nextPageAsync().complete(List.of()));
-  }
-
-  @Test
-  void aPageForWhichAWaitTimedOutComesAgain() {
-    afterGivingUpAPage(
-        scanner ->
-            assertThatThrownBy(() -> scanner.nextPageAsync().get(0, TimeUnit.SECONDS))
-                .isInstanceOf(TimeoutException.class));
-  }
-
-  @Test
-  void soDoesOneWhoseLaterStageWasGivenUp() {
-    afterGivingUpAPage(
-        scanner ->
-            scanner
-                .nextPageAsync()
-                .thenApply(List::copyOf)
-                .completeExceptionally(new TimeoutException()));
-  }
-
-  @Test
-  void butNotOneThatItsCallerWaitedForAgain() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var page = scanner.nextPageAsync();
-          assertThatThrownBy(() -> page.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          List<Row> first = page.join();
-
-          List<Row> second = scanner.nextPageAsync().join();
-
-          assertThat(second).isNotEmpty().doesNotContainAnyElementsOf(first);
-        });
-  }
-
-  @Test
-  void aScannerThatCannotTellWhetherAPageWasKeptDoesNotGoOn() {
-    withTable(
-        table -> {
-          Scanner scanner = table.scan(Scan.all());
-          var copy = scanner.nextPageAsync().thenApply(List::copyOf);
-          assertThatThrownBy(() -> copy.get(0, TimeUnit.SECONDS))
-              .isInstanceOf(TimeoutException.class);
-          CompletableFuture.allOf(copy).join();
-
-          assertThatThrownBy(scanner.iterator()::hasNext).hasMessageContaining("cannot tell");
-
-          assertThat(copy.join()).isNotEmpty().doesNotContain(scanner.iterator().next());
-        });
-  }
-
-  @Test
   void aPageThatCannotBeDecodedDoesNotEndTheScan() {
     Simulation.run(
         1,
@@ -656,35 +409,17 @@ class ScannerTest {
   }
 
   @Test
-  void theNextPageBeginsWithWhatAnIteratorHasFetchedAndNotReturned() {
+  void theFirstPageBeginsWithWhatAnIteratorHasFetchedAndNotReturned() {
     withTable(
         table -> {
           Scanner scanner = table.scan(Scan.all());
           assertThat(scanner.iterator()).hasNext();
 
-          assertThat(namesOf(scanner.nextPageAsync().join().getFirst())).containsExactly("a1");
+          assertThat(namesOf(scanner.firstPage().rows().getFirst())).containsExactly("a1");
         });
   }
 
-  /** The reader comes back before the page has arrived, and another one after it has. */
-  private static void afterGivingUpAPage(Consumer<Scanner> giveUp) {
-    for (Duration pause : List.of(Duration.ZERO, Duration.ofSeconds(1))) {
-      Simulation.run(
-          1,
-          simulation -> {
-            var cluster = new ScriptedCluster(simulation);
-            serverOfCells(cluster);
-            Scanner scanner = cluster.table().scan(Scan.all());
-
-            giveUp.accept(scanner);
-            simulation.driver().sleep(pause);
-
-            assertThat(scanner.stream().flatMap(row -> namesOf(row).stream())).isEqualTo(CELLS);
-          });
-    }
-  }
-
-  private static void withTable(Consumer<Table> check) {
+  static void withTable(Consumer<Table> check) {
     Simulation.run(
         1,
         simulation -> {
@@ -698,18 +433,18 @@ class ScannerTest {
     return table.scan(scan.inPieces()).stream().flatMap(row -> namesOf(row).stream()).toList();
   }
 
-  private static List<String> namesOf(Row row) {
+  static List<String> namesOf(Row row) {
     return row.cells().stream().map(it -> row.key().concat(it.qualifier()).toStringUtf8()).toList();
   }
 
-  private static Server serverOfCells(ScriptedCluster cluster) {
+  static Server serverOfCells(ScriptedCluster cluster) {
     Server server = cluster.addServer();
     server.onScan = ScannerTest::page;
     cluster.assign(1, "", "", server);
     return server;
   }
 
-  private static ScanReply page(ScanRequest request) {
+  static ScanReply page(ScanRequest request) {
     String start = request.getRange().getStart().toStringUtf8();
     String end = request.getRange().getEnd().toStringUtf8();
     String after = start + request.getAfter().getQualifier().toStringUtf8();

@@ -132,13 +132,7 @@ class ArchitectureTest {
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(
                 "it cannot be repeated from a seed",
-                access -> // It only passes on a timed wait of the application's own.
-                !access
-                            .getOrigin()
-                            .getFullName()
-                            .equals(
-                                "io.refloat.client.OfferedPage$Stage.get(long, java.util.concurrent.TimeUnit)")
-                        && UNREPEATABLE.matcher(access.getTarget().getFullName()).matches()))
+                access -> UNREPEATABLE.matcher(access.getTarget().getFullName()).matches()))
         .check(PRODUCT);
   }
 

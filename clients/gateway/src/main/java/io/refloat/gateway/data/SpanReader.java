@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.Cell;
 import io.refloat.client.Cells;
 import io.refloat.client.Keys;
+import io.refloat.client.Page;
 import io.refloat.client.Row;
 import io.refloat.client.Scan;
 import io.refloat.client.Scanner;
@@ -42,7 +43,7 @@ final class SpanReader {
   private final Cells cells;
 
   // One page is read at a time, and the library's callbacks for it come one after another.
-  private @Nullable Scanner scanner;
+  private @Nullable Page lastPage;
   private long scannerLimit;
   private long scannerRows;
   private long rowsOfSmallPage = 1;
@@ -84,7 +85,13 @@ final class SpanReader {
     Scan first = passed.select(Cells.NEWEST.keysOnly()).limit(1);
     // If this fails for a reason that concerns the read, so does its next page.
     List<Row> rows =
-        unmetered.scan(first).withEmptyPages().nextPageAsync().exceptionally(_ -> List.of()).join();
+        unmetered
+            .scan(first)
+            .withEmptyPages()
+            .firstPageAsync()
+            .thenApply(Page::rows)
+            .exceptionally(_ -> List.of())
+            .join();
     return rows.isEmpty() ? ByteString.EMPTY : rows.getFirst().key();
   }
 
@@ -101,17 +108,27 @@ final class SpanReader {
     }
     if (scannerRows == scannerLimit) {
       scannerLimit = LongMath.saturatedMultiply(scannerLimit, 4);
-      scanner = null;
+      lastPage = null;
     }
     if (small) {
       scannerLimit = Math.min(scannerLimit, rowsOfSmallPage);
-      scanner = null;
+      lastPage = null;
     }
-    if (scanner == null) {
+    Page last = lastPage;
+    // Its rows are no longer paid for.
+    lastPage = null;
+    if (last == null) {
       scannerRows = 0;
-      scanner = scannerOf(Objects.requireNonNull(rest));
     }
-    return scanner.nextPageAsync().handle(this::arrived);
+    return (last == null
+            ? scannerOf(Objects.requireNonNull(rest)).firstPageAsync()
+            : last.nextAsync())
+        .thenApply(
+            page -> {
+              lastPage = page;
+              return page.rows();
+            })
+        .handle(this::arrived);
   }
 
   private Scanner scannerOf(RowSpan rest) {
@@ -151,12 +168,12 @@ final class SpanReader {
   private void moveBeyond(List<Row> rows) {
     ByteString from = Objects.requireNonNull(rest).start();
     ByteString until = rest.end();
-    Optional<ByteString> next = scanner == null ? Optional.empty() : scanner.position();
+    Optional<ByteString> next = lastPage == null ? Optional.empty() : lastPage.position();
     rest = next.map(key -> reversed ? span.before(key) : span.from(key)).orElse(null);
     if (!rows.isEmpty()) {
       scannedThrough = rows.getLast().key();
       lastEmptyPage = null;
-      if (scanner != null && scannerRows + rows.size() == scannerLimit) {
+      if (lastPage != null && scannerRows + rows.size() == scannerLimit) {
         rest = reversed ? span.before(scannedThrough) : span.after(scannedThrough);
       }
     } else if (reversed) {

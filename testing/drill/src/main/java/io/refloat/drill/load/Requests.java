@@ -1,6 +1,7 @@
 package io.refloat.drill.load;
 
 import com.google.protobuf.ByteString;
+import io.refloat.client.Page;
 import io.refloat.client.Row;
 import io.refloat.client.RowChange;
 import io.refloat.client.Scan;
@@ -107,7 +108,7 @@ final class Requests {
   CompletableFuture<Call> shortScan(RowRange range, long due) {
     var audit = new ScanAudit(range, SHORT_SCAN_ROWS, due, ledger, bulk);
     return send(
-        table -> pages(scanner(table, range, SHORT_SCAN_ROWS), audit),
+        table -> pages(scanner(table, range, SHORT_SCAN_ROWS).firstPageAsync(), audit),
         (_, failure) -> audit.finish(failure));
   }
 
@@ -155,15 +156,13 @@ final class Requests {
     return Math.floorMod(turn.getAndIncrement(), tables.size());
   }
 
-  private static CompletableFuture<Void> pages(Scanner scanner, ScanAudit audit) {
-    return scanner
-        .nextPageAsync()
-        .thenCompose(
-            rows -> {
-              rows.forEach(audit::accept);
-              return rows.isEmpty()
-                  ? CompletableFuture.completedFuture(null)
-                  : pages(scanner, audit);
-            });
+  private static CompletableFuture<Void> pages(CompletableFuture<Page> next, ScanAudit audit) {
+    return next.thenCompose(
+        page -> {
+          page.rows().forEach(audit::accept);
+          return page.isLast()
+              ? CompletableFuture.completedFuture(null)
+              : pages(page.nextAsync(), audit);
+        });
   }
 }

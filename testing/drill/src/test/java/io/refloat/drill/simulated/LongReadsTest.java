@@ -72,13 +72,13 @@ class LongReadsTest {
           }
           cluster.simulation.links().delay(cluster.ownerOf("t").getName(), Duration.ofMillis(100));
 
-          var page = table.scan(Scan.all().select(MATCHING)).nextPageAsync();
+          var page = table.scan(Scan.all().select(MATCHING)).firstPageAsync();
           while (examined(cluster) == 0) {
             cluster.sleep(Duration.ofMillis(10));
           }
 
           assertThat(examined(cluster)).as("cells that one request examined").isLessThan(VALUES);
-          assertThat(page.join()).isEmpty();
+          assertThat(page.join().rows()).isEmpty();
         });
   }
 

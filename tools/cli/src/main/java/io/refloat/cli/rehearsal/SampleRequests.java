@@ -78,7 +78,7 @@ public final class SampleRequests {
     for (int i = 0; i < count; i++) {
       answers.add(table.getAsync(key(anyRow()), Cells.NEWEST));
       Scan scan = Scan.range(key(anyRow()), ByteString.EMPTY).limit(ROWS_IN_A_SCAN);
-      answers.add(table.scan(scan).nextPageAsync());
+      answers.add(table.scan(scan).firstPageAsync());
       RowChange swap = RowChange.of(key(anyRow())).put(FAMILY, COLUMN, COLUMN);
       answers.add(table.writeAsync(swap.onlyIf(FAMILY, COLUMN, COLUMN)));
       answers.add(table.writeAsync(change(anyRow(), Long.BYTES)));

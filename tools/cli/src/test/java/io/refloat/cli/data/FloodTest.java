@@ -144,7 +144,10 @@ class FloodTest {
                 name,
                 32,
                 (table, _) ->
-                    table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
+                    table
+                        .scan(scan)
+                        .firstPageAsync()
+                        .thenApply(it -> it.rows().get(0).cells().size())))
         .containsOnly(VERSIONS);
   }
 
@@ -167,7 +170,10 @@ class FloodTest {
                 name,
                 scans,
                 (table, _) ->
-                    table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
+                    table
+                        .scan(scan)
+                        .firstPageAsync()
+                        .thenApply(it -> it.rows().get(0).cells().size())))
         .containsOnly(versions);
   }
 
