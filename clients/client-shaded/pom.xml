@@ -23,65 +23,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
-        <executions>
-          <execution>
-            <goals>
-              <goal>shade</goal>
-            </goals>
-          </execution>
-        </executions>
-        <configuration>
-          <artifactSet>
-            <excludes>
-              <!-- The client logs wherever the program does. -->
-              <exclude>org.slf4j:*</exclude>
-              <!-- Only annotations. -->
-              <exclude>org.jspecify:*</exclude>
-              <exclude>com.google.android:annotations</exclude>
-              <exclude>com.google.code.findbugs:jsr305</exclude>
-              <exclude>org.codehaus.mojo:animal-sniffer-annotations</exclude>
-            </excludes>
-          </artifactSet>
-          <filters>
-            <filter>
-              <artifact>*:*</artifact>
-              <excludes>
-                <exclude>**/*.proto</exclude>
-                <exclude>**/module-info.class</exclude>
-                <exclude>META-INF/io.netty.versions.properties</exclude>
-                <exclude>META-INF/native-image/**</exclude>
-              </excludes>
-            </filter>
-          </filters>
-          <relocations>
-            <relocation>
-              <pattern>com.google</pattern>
-              <shadedPattern>io.refloat.shaded.com.google</shadedPattern>
-            </relocation>
-            <relocation>
-              <pattern>io.grpc</pattern>
-              <shadedPattern>io.refloat.shaded.io.grpc</shadedPattern>
-            </relocation>
-            <relocation>
-              <pattern>io.netty</pattern>
-              <shadedPattern>io.refloat.shaded.io.netty</shadedPattern>
-            </relocation>
-            <relocation>
-              <pattern>io.perfmark</pattern>
-              <shadedPattern>io.refloat.shaded.io.perfmark</shadedPattern>
-            </relocation>
-            <!-- Netty looks for its native library under the prefix of its own package. -->
-            <relocation>
-              <pattern>META-INF/native/libnetty</pattern>
-              <shadedPattern>META-INF/native/libio_refloat_shaded_netty</shadedPattern>
-              <rawString>true</rawString>
-            </relocation>
-          </relocations>
-          <transformers>
-            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
-          </transformers>
-        </configuration>
       </plugin>
     </plugins>
   </build>

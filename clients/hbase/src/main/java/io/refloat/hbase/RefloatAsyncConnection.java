@@ -1,0 +1,112 @@
+package io.refloat.hbase;
+
+import io.refloat.hbase.call.ClusterLink;
+import io.refloat.hbase.mapping.Failures;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.AdvancedScanResultConsumer;
+import org.apache.hadoop.hbase.client.AsyncAdminBuilder;
+import org.apache.hadoop.hbase.client.AsyncBufferedMutatorBuilder;
+import org.apache.hadoop.hbase.client.AsyncConnection;
+import org.apache.hadoop.hbase.client.AsyncTableBuilder;
+import org.apache.hadoop.hbase.client.AsyncTableRegionLocator;
+import org.apache.hadoop.hbase.client.Hbck;
+import org.apache.hadoop.hbase.client.ScanResultConsumer;
+import org.apache.hadoop.hbase.security.User;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HBase's asynchronous API. A program chooses it with three settings: this class as {@code
+ * hbase.client.async.connection.impl}, {@link RefloatRegistry} as {@code
+ * hbase.client.registry.impl}, and the cluster's address as {@code refloat.cluster}.
+ */
+public final class RefloatAsyncConnection implements AsyncConnection {
+  private final ClusterLink link;
+
+  public RefloatAsyncConnection(Configuration settings) throws IOException {
+    link = new ClusterLink(settings);
+  }
+
+  /** The form that HBase 2.6 calls. */
+  public RefloatAsyncConnection(
+      Configuration settings,
+      AutoCloseable registry,
+      String clusterId,
+      @Nullable User user,
+      @Nullable Map<String, byte[]> attributes)
+      throws Exception {
+    this(settings);
+    registry.close();
+  }
+
+  @Override
+  public AsyncTableBuilder<AdvancedScanResultConsumer> getTableBuilder(TableName name) {
+    throw Failures.unsupported("tables yet");
+  }
+
+  @Override
+  public AsyncTableBuilder<ScanResultConsumer> getTableBuilder(
+      TableName name, ExecutorService pool) {
+    throw Failures.unsupported("tables yet");
+  }
+
+  @Override
+  public AsyncBufferedMutatorBuilder getBufferedMutatorBuilder(TableName name) {
+    throw Failures.unsupported("mutators yet");
+  }
+
+  @Override
+  public AsyncBufferedMutatorBuilder getBufferedMutatorBuilder(
+      TableName name, ExecutorService pool) {
+    throw Failures.unsupported("mutators yet");
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return link.settings();
+  }
+
+  @Override
+  public AsyncTableRegionLocator getRegionLocator(TableName name) {
+    throw Failures.unsupported("RegionLocator yet");
+  }
+
+  @Override
+  public AsyncAdminBuilder getAdminBuilder() {
+    throw Failures.unsupported("Admin yet");
+  }
+
+  @Override
+  public AsyncAdminBuilder getAdminBuilder(ExecutorService pool) {
+    throw Failures.unsupported("Admin yet");
+  }
+
+  @Override
+  public CompletableFuture<Hbck> getHbck() {
+    return CompletableFuture.failedFuture(Failures.refusal("HBCK"));
+  }
+
+  @Override
+  public Hbck getHbck(ServerName master) throws IOException {
+    throw Failures.refusal("HBCK");
+  }
+
+  /** The client follows each table's map as it changes, so it has nothing stale to forget. */
+  @Override
+  public void clearRegionLocationCache() {}
+
+  @Override
+  public boolean isClosed() {
+    return link.isClosed();
+  }
+
+  @Override
+  public void close() {
+    link.close();
+  }
+}

@@ -1,0 +1,103 @@
+package io.refloat.hbase;
+
+import io.refloat.hbase.call.ClusterLink;
+import io.refloat.hbase.mapping.Failures;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.TableBuilder;
+import org.apache.hadoop.hbase.security.User;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HBase's blocking API. A program chooses it with two settings: this class as {@code
+ * hbase.client.connection.impl}, and the cluster's address as {@code refloat.cluster}. Calls run on
+ * the threads that make them, so no pool is used.
+ */
+public final class RefloatConnection implements Connection {
+  private final ClusterLink link;
+  private volatile boolean aborted;
+
+  public RefloatConnection(Configuration settings) throws IOException {
+    link = new ClusterLink(settings);
+  }
+
+  /** The form that HBase 2.5 calls. */
+  public RefloatConnection(
+      Configuration settings, @Nullable ExecutorService pool, @Nullable User user)
+      throws IOException {
+    this(settings);
+  }
+
+  /** The form that HBase 2.6 calls. */
+  public RefloatConnection(
+      Configuration settings,
+      @Nullable ExecutorService pool,
+      @Nullable User user,
+      @Nullable Map<String, byte[]> attributes)
+      throws IOException {
+    this(settings);
+  }
+
+  @Override
+  public TableBuilder getTableBuilder(TableName name, @Nullable ExecutorService pool) {
+    throw Failures.unsupported("tables yet");
+  }
+
+  @Override
+  public BufferedMutator getBufferedMutator(TableName name) throws IOException {
+    return getBufferedMutator(new BufferedMutatorParams(name));
+  }
+
+  @Override
+  public BufferedMutator getBufferedMutator(BufferedMutatorParams params) throws IOException {
+    throw Failures.refusal("mutators yet");
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return link.settings();
+  }
+
+  @Override
+  public RegionLocator getRegionLocator(TableName name) throws IOException {
+    throw Failures.refusal("RegionLocator yet");
+  }
+
+  @Override
+  public Admin getAdmin() throws IOException {
+    throw Failures.refusal("Admin yet");
+  }
+
+  /** The client follows each table's map as it changes, so it has nothing stale to forget. */
+  @Override
+  public void clearRegionLocationCache() {}
+
+  @Override
+  public void close() {
+    link.close();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return link.isClosed();
+  }
+
+  @Override
+  public void abort(String why, @Nullable Throwable cause) {
+    aborted = true;
+    close();
+  }
+
+  @Override
+  public boolean isAborted() {
+    return aborted;
+  }
+}

@@ -1,0 +1,112 @@
+package io.refloat.hbase.call;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HConstants;
+import org.jspecify.annotations.Nullable;
+
+/** What the tables and admins of one connection share. Safe to use from any thread. */
+public final class ClusterLink implements AutoCloseable {
+  /** The setting that holds the cluster's address, as {@code refloat status} prints it. */
+  public static final String CLUSTER = "refloat.cluster";
+
+  private static final Duration FOR_EVER = Duration.ofDays(3_650);
+
+  private final Configuration settings;
+  private final String address;
+  private final Duration timeout;
+  private final RefloatClient client;
+  private volatile boolean closed;
+
+  /** Made for the first caller who will wait for longer than {@link #client} does. */
+  private @Nullable RefloatClient patientClient;
+
+  /** Nothing is sent until the first request. */
+  public ClusterLink(Configuration settings) throws IOException {
+    this.settings = settings;
+    address = addressIn(settings);
+    timeout =
+        timeoutOf(
+            settings.getLong(
+                HConstants.HBASE_CLIENT_OPERATION_TIMEOUT,
+                HConstants.DEFAULT_HBASE_CLIENT_OPERATION_TIMEOUT));
+    try {
+      client = connect(timeout);
+    } catch (IllegalArgumentException e) {
+      throw new DoNotRetryIOException(CLUSTER + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The value of {@link #CLUSTER}, which must be set. */
+  public static String addressIn(Configuration settings) throws DoNotRetryIOException {
+    String address = settings.getTrimmed(CLUSTER, "");
+    if (address.isEmpty()) {
+      throw new DoNotRetryIOException(
+          "set " + CLUSTER + " to the address that 'refloat status' prints");
+    }
+    return address;
+  }
+
+  /** To HBase, a timeout that is not positive is none. */
+  public static Duration timeoutOf(long millis) {
+    return millis <= 0 || millis > FOR_EVER.toMillis() ? FOR_EVER : Duration.ofMillis(millis);
+  }
+
+  public Configuration settings() {
+    return settings;
+  }
+
+  /** The connection's timeout for an operation, after which {@link #client} gives up. */
+  public Duration timeout() {
+    return timeout;
+  }
+
+  public RefloatClient client() {
+    return client;
+  }
+
+  /** A client that goes on trying for at least so long. */
+  RefloatClient clientThatWaits(Duration time) throws DoNotRetryIOException {
+    requireOpen();
+    return time.compareTo(timeout) <= 0 ? client : patientClient();
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    RefloatClient patient;
+    synchronized (this) {
+      closed = true;
+      patient = patientClient;
+    }
+    client.close();
+    if (patient != null) {
+      patient.close();
+    }
+  }
+
+  private synchronized RefloatClient patientClient() throws DoNotRetryIOException {
+    requireOpen();
+    if (patientClient == null) {
+      patientClient = connect(FOR_EVER);
+    }
+    return patientClient;
+  }
+
+  private void requireOpen() throws DoNotRetryIOException {
+    if (closed) {
+      throw new DoNotRetryIOException("the connection is closed");
+    }
+  }
+
+  private RefloatClient connect(Duration patience) {
+    return RefloatClient.connect(address, ClientOptions.DEFAULT.withTimeout(patience));
+  }
+}
