@@ -11,7 +11,10 @@ public enum Feature {
   /** Format 17 of the coordinator's snapshot. */
   SNAPSHOT_FORMAT_17(11),
 
-// Tables and their operations
+  // Tables and their operations
+
+  /** Tables that are disabled or read-only, or have attributes. */
+  TABLE_SETTINGS(11),
 
 // Changes, conditions and filters
 

@@ -32,6 +32,12 @@ public final class Limits {
 
   public static final int MAX_FAMILIES = 100;
 
+  /** Of all of a table's attributes together. */
+  public static final int MAX_ATTRIBUTE_BYTES = 256 << 10;
+
+  /** Into which one shard is cut for parallel readers. */
+  public static final int MAX_SHARD_PARTS = 256;
+
   /** Of a regular expression that a server is asked to match. */
   public static final int MAX_PATTERN_BYTES = 8 << 10;
 

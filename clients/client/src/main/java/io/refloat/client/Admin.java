@@ -1,5 +1,6 @@
 package io.refloat.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
@@ -19,6 +20,7 @@ import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.CheckReply;
 import io.refloat.protocol.admin.CheckRequest;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.CutShardRequest;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.GetTimeReply;
@@ -417,6 +419,15 @@ public final class Admin {
     return all;
   }
 
+  /**
+   * Ascending keys that cut the shard which holds {@code key} into parts of about equal bytes, for
+   * reading them in parallel. There are fewer if it has too few rows in files, or does not serve.
+   */
+  public List<ByteString> cutKeys(String table, ByteString key, int parts) {
+    var request = CutShardRequest.newBuilder().setTable(table).setKey(key).setParts(parts);
+    return ask(AdminGrpc.getCutShardMethod(), request.build()).getKeysList();
+  }
+
   /** Asks every node which cluster versions it supports, and says what finalizing would do. */
   public UpgradeStatus upgradeStatus() {
     return ask(AdminGrpc.getGetUpgradeStatusMethod(), GetUpgradeStatusRequest.getDefaultInstance());
@@ -467,7 +478,8 @@ public final class Admin {
         summary.getSchema().getName(),
         summary.getSchema().getFamiliesList().stream().map(Family::of).toList(),
         summary.getShards(),
-        summary.getSchema().getGranularity());
+        summary.getSchema().getGranularity(),
+        TableInfo.Settings.of(summary.getSchema().getSettings()));
   }
 
   private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {

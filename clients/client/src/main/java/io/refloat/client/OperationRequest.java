@@ -27,11 +27,14 @@ import io.refloat.protocol.admin.UndrainServer;
 import io.refloat.protocol.admin.UndropTable;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
+import io.refloat.protocol.table.SettingsChange;
 import io.refloat.protocol.table.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -116,6 +119,51 @@ public final class OperationRequest {
     next.getAlterTableBuilder()
         .setSeenTableId(seen.getId())
         .setSeenLastFamilyId(seen.getLastFamilyId());
+    return new OperationRequest(next);
+  }
+
+  /**
+   * The same creation or alteration, which also sets attributes: text that is kept with the table,
+   * and means nothing to the store. An empty value removes its key, and other keys stay.
+   */
+  public OperationRequest withAttributes(Map<String, String> attributes) {
+    return withSettings(
+        settings ->
+            new TreeMap<>(attributes)
+                .forEach(
+                    (key, value) ->
+                        settings
+                            .addAttributesBuilder()
+                            .setKeyBytes(Utf8Text.bytesOf(key))
+                            .setValueBytes(Utf8Text.bytesOf(value))));
+  }
+
+  /** The same creation or alteration, which also says whether writes and loads are refused. */
+  public OperationRequest withReadOnly(boolean readOnly) {
+    return withSettings(settings -> settings.setReadOnly(readOnly));
+  }
+
+  /**
+   * Has servers refuse the table's reads, writes and loads. Once it has completed, no write is
+   * still under way. Operations such as snapshots and truncations go on working.
+   */
+  public static OperationRequest disableTable(String table) {
+    return alterTable(table, List.of(), List.of()).withSettings(it -> it.setDisabled(true));
+  }
+
+  public static OperationRequest enableTable(String table) {
+    return alterTable(table, List.of(), List.of()).withSettings(it -> it.setDisabled(false));
+  }
+
+  private OperationRequest withSettings(Consumer<SettingsChange.Builder> change) {
+    if (!message.hasCreateTable() && !message.hasAlterTable()) {
+      throw RefloatException.invalid("only a creation or an alteration has that option");
+    }
+    SubmitRequest.Builder next = message.toBuilder();
+    change.accept(
+        next.hasCreateTable()
+            ? next.getCreateTableBuilder().getSettingsBuilder()
+            : next.getAlterTableBuilder().getSettingsBuilder());
     return new OperationRequest(next);
   }
 

@@ -51,7 +51,11 @@ public class RefloatException extends RuntimeException {
     /** The role in this client's certificate does not allow it. */
     PERMISSION_DENIED,
     /** A bug, or the cluster has lost what this client saw acknowledged. */
-    INTERNAL
+    INTERNAL,
+    /** The table takes no reads or writes until it is enabled. */
+    TABLE_DISABLED,
+    /** The table takes no writes until it is made writable. */
+    READ_ONLY
   }
 
   /** What a failed write or submission did. */
@@ -230,6 +234,8 @@ public class RefloatException extends RuntimeException {
       case NO_SUCH_TABLE -> Code.NOT_FOUND;
       case TIMED_OUT -> Code.TIMED_OUT;
       case STORAGE_FULL -> Code.STORAGE_FULL;
+      case TABLE_DISABLED -> Code.TABLE_DISABLED;
+      case READ_ONLY -> Code.READ_ONLY;
       case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
       case WRITES_LOST -> Code.INTERNAL;

@@ -261,6 +261,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getListSnapshotsMethod(), (to, ask) -> to.admin.listSnapshots(ask));
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
+    add(routes, AdminGrpc.getCutShardMethod(), (to, ask) -> to.cutter.cut(ask));
     add(routes, StagingGrpc.getRenewMethod(), (to, ask) -> to.staging.renew(ask));
     add(routes, StagingGrpc.getRecordFileMethod(), (to, ask) -> to.staging.recordFile(ask));
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));

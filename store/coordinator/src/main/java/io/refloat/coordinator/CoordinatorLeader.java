@@ -9,6 +9,7 @@ import io.refloat.coordinator.api.MapService;
 import io.refloat.coordinator.api.MembershipService;
 import io.refloat.coordinator.api.OperationLog;
 import io.refloat.coordinator.api.OutageRecorder;
+import io.refloat.coordinator.api.ShardCutter;
 import io.refloat.coordinator.api.StagingService;
 import io.refloat.coordinator.assignment.AssignmentDriver;
 import io.refloat.coordinator.assignment.LeaseExpiries;
@@ -83,6 +84,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
   final Timekeeping time;
   final MembershipService membership;
   final AdminService admin;
+  final ShardCutter cutter;
   final StagingService staging;
   final MapService maps;
   final ReceiptChecker receipts;
@@ -137,6 +139,7 @@ final class CoordinatorLeader implements Leader<ClusterState, ClusterChange, Eff
     admin =
         new AdminService(
             term.engine(), term.storage(), loads, detector, balancer, checks, versions);
+    cutter = new ShardCutter(term);
     staging = new StagingService(term.engine());
     inspection = new InspectionService(term, admin, detector, roster, loads, outages);
     maps = new MapService(term.engine(), term.environment(), time::isAlone, receipts);

@@ -22,6 +22,7 @@ import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.IncarnationId;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.VersionRecord;
 import io.refloat.coordinator.world.StandIn;
@@ -31,6 +32,7 @@ import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
 import io.refloat.protocol.table.Granularity;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,12 @@ class CrashAtEveryRecordTest {
   void aCreateEndsWholeOrUndone(Trouble trouble) {
     Report report =
         check(
-            new CreateTable("u", FAMILIES, List.of(key("m")), Granularity.MILLIS),
+            new CreateTable(
+                "u",
+                FAMILIES,
+                List.of(key("m")),
+                Granularity.MILLIS,
+                new TableSettings(false, true, Map.of("owner", "ops"))),
             trouble,
             (_, state) -> assertThat(layout(state, "u")).containsOnlyKeys("", "m"));
     assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);

@@ -103,6 +103,10 @@ final class HostingService {
       return reply.setKey(ByteString.copyFrom(hosted.divideLoad())).build();
     }
     try {
+      if (request.getParts() > 0) {
+        shard.cuts(request.getParts()).forEach(row -> reply.addCuts(ByteString.copyFrom(row)));
+        return reply.build();
+      }
       Midpoint midpoint = shard.midpoint();
       return reply.setKey(ByteString.copyFrom(midpoint.row())).setBytes(midpoint.bytes()).build();
     } catch (StorageException | CorruptDataException e) {

@@ -2,9 +2,11 @@ package io.refloat.shard;
 
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.ReadScope;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -16,9 +18,10 @@ import java.util.TreeMap;
 @SuppressWarnings("ArrayRecordComponent")
 public record Midpoint(long bytes, byte[] row) {
   /**
-   * Among all files together, by their sizes. Each file has at least one, and each costs a read.
+   * For each part, among all files together, by their sizes. Each file has at least one, and each
+   * costs a read.
    */
-  private static final int SAMPLES = 32;
+  private static final int SAMPLES = 16;
 
   /** Its multiples spread evenly over the range from 0 to 1, however many are taken. */
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
@@ -27,19 +30,43 @@ public record Midpoint(long bytes, byte[] row) {
    * Samples one file of a shard that has {@code allBytes}. Each is sampled at other places, by its
    * {@code index}, since many files over the same keys would otherwise all give the same few rows.
    */
-  static FileSample sample(FileSample.Extent file, int index, long allBytes, ReadScope scope) {
+  static FileSample sample(
+      FileSample.Extent file, int index, long allBytes, int parts, ReadScope scope) {
     long bytes = file.bytes();
-    int steps = bytes <= 0 ? 0 : (int) Math.ceilDiv(SAMPLES * bytes, Math.max(allBytes, bytes));
+    int steps =
+        bytes <= 0 ? 0 : (int) Math.ceilDiv(bytes * SAMPLES * parts, Math.max(allBytes, bytes));
     return FileSample.of(file, steps, (0.5 + index * GOLDEN_RATIO) % 1, scope);
   }
 
-  static Midpoint of(List<FileSample> files) {
+  /** Ascending. A row that is larger than a part leaves fewer of them. */
+  static List<byte[]> cuts(List<FileSample> files, int parts) {
+    NavigableMap<byte[], Double> weights = weightsOf(files);
+    double part = weights.values().stream().mapToDouble(Double::doubleValue).sum() / parts;
+    var cuts = new ArrayList<byte[]>();
+    double below = 0;
+    long partsBegun = 1;
+    for (Map.Entry<byte[], Double> row : weights.entrySet()) {
+      if (below >= partsBegun * part && partsBegun < parts) {
+        cuts.add(row.getKey());
+        partsBegun = Math.max(partsBegun, (long) (below / part)) + 1;
+      }
+      below += row.getValue();
+    }
+    return cuts;
+  }
+
+  private static NavigableMap<byte[], Double> weightsOf(List<FileSample> files) {
     var weights = new TreeMap<byte[], Double>(Arrays::compareUnsigned);
     for (FileSample file : files) {
       file.rows()
           .forEach(
               row -> weights.merge(row, (double) file.bytes() / file.rows().size(), Double::sum));
     }
+    return weights;
+  }
+
+  static Midpoint of(List<FileSample> files) {
+    NavigableMap<byte[], Double> weights = weightsOf(files);
     double all = weights.values().stream().mapToDouble(Double::doubleValue).sum();
     byte[] best = {};
     // To cut off less than this is not worth a split, as beside a row that is far larger than

@@ -180,10 +180,10 @@ final class ReadPath {
     }
   }
 
-  Midpoint midpoint(Function<List<SortedFile>, List<FileSample>> sample) {
+  List<FileSample> sample(Function<List<SortedFile>, List<FileSample>> sample) {
     Stored held = holdOnly(ReadView::files);
     try {
-      return Midpoint.of(sample.apply(held.files()));
+      return sample.apply(held.files());
     } finally {
       held.readers().leave();
     }

@@ -227,18 +227,28 @@ public final class Shard {
     return writes.confirmLoadTimestamps();
   }
 
+  /** True once the edits so far are durable, or false if the shard is abandoned first. */
+  public CompletableFuture<Boolean> allDurable() {
+    return writes.allDurable();
+  }
+
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
-    return contents.midpoint(this::sample);
+    return Midpoint.of(contents.sample(files -> sample(files, 2)));
+  }
+
+  /** The rows that begin each but the first of so many parts, of about equal bytes in files. */
+  public List<byte[]> cuts(int parts) {
+    return Midpoint.cuts(contents.sample(files -> sample(files, parts)), parts);
   }
 
   /** Many files at once: a busy shard has dozens, and then its reads are slowest too. */
-  private List<FileSample> sample(List<SortedFile> files) {
+  private List<FileSample> sample(List<SortedFile> files, int parts) {
     List<FileSample.Extent> extents = inParallel(files, FileSample.Extent::of);
     long bytes = extents.stream().mapToLong(FileSample.Extent::bytes).sum();
     return inParallel(
         IntStream.range(0, extents.size()).boxed().toList(),
-        (i, scope) -> Midpoint.sample(extents.get(i), i, bytes, scope));
+        (i, scope) -> Midpoint.sample(extents.get(i), i, bytes, parts, scope));
   }
 
   private <T, R> List<R> inParallel(List<T> items, BiFunction<T, ReadScope, R> read) {

@@ -13,6 +13,7 @@ import io.refloat.shard.expiry.Expiry;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.WriteHistorySnapshot;
 import io.refloat.shard.memtable.LiveMemtable;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Epoch;
@@ -240,7 +241,14 @@ final class WritePath {
         // The first attempt may be in flight. It is durable once the newest edit is.
         return onceDurable(known);
       }
-      return known != null ? CompletableFuture.completedFuture(known) : log(change, source);
+      if (known != null) {
+        return CompletableFuture.completedFuture(known);
+      }
+      // Asked under the lock, so that allDurable covers every change that an older schema let in.
+      Access access = host.schema().access();
+      return access == Access.READ_WRITE
+          ? log(change, source)
+          : CompletableFuture.completedFuture(new Outcome.Barred(access));
     } catch (InvalidRequestException e) {
       return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
     } finally {

@@ -301,7 +301,7 @@ class MutualTlsTest {
       case "WatchMap", "WatchMaps", "CheckReceipts", "Read", "Scan" -> READ_ONLY;
       case "Write" -> READ_WRITE;
       case "GetOverview" -> MONITOR;
-      case "FindShards", "ListShardSizes" -> READ_ONLY;
+      case "FindShards", "ListShardSizes", "CutShard" -> READ_ONLY;
       default -> ADMIN;
     };
   }

@@ -18,6 +18,7 @@ public final class AccessPolicy {
           entry("refloat.version.Versions/GetVersion", MONITOR),
           entry("refloat.admin.Admin/ListTables", MONITOR),
           entry("refloat.admin.Admin/ListShardSizes", READ_ONLY),
+          entry("refloat.admin.Admin/CutShard", READ_ONLY),
           entry("refloat.admin.Admin/ListSnapshots", MONITOR),
           entry("refloat.admin.Admin/GetOperation", MONITOR),
           entry("refloat.admin.Admin/ListOperations", MONITOR),

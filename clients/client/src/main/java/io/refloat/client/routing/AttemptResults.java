@@ -213,6 +213,9 @@ final class AttemptResults implements Dispatcher.Listener {
         && change.getSharedId().getStamp() != 0) {
       return Reason.FORGOTTEN;
     }
+    if (refusal.getBarred() != Refusal.Bar.NOT_BARRED) {
+      return refusal.getBarred() == Refusal.Bar.DISABLED ? Reason.TABLE_DISABLED : Reason.READ_ONLY;
+    }
     return refusal.getNoSuchFamily()
         ? Reason.NO_SUCH_FAMILY
         : FINAL_REFUSALS.get(refusal.getReason());

@@ -19,6 +19,8 @@ public final class RequestFailure extends CompletionException {
     AUTHOR_BEHIND,
     TIMED_OUT,
     STORAGE_FULL,
+    TABLE_DISABLED,
+    READ_ONLY,
     OVERLOADED,
     FORGOTTEN,
     WRITES_LOST,

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.refloat.backup.BackupLocation;
 import io.refloat.backup.FileCopier;
+import io.refloat.coordinator.core.SettingsWire;
 import io.refloat.coordinator.core.StateWire;
 import io.refloat.coordinator.core.TransferOrder;
 import io.refloat.coordinator.operations.AlterTable;
@@ -35,6 +36,7 @@ import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.RowKeyRange;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.environment.RackNames;
 import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
@@ -49,6 +51,7 @@ import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.Granularity;
 import io.refloat.protocol.table.KeyRange;
+import io.refloat.protocol.table.SettingsChange;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,7 +193,8 @@ final class OperationParser {
               table,
               families(request.getCreateTable().getFamiliesList()),
               request.getCreateTable().getSplitKeysList(),
-              request.getCreateTable().getGranularity());
+              request.getCreateTable().getGranularity(),
+              settings(request.getCreateTable().getSettings()));
       case ALTER_TABLE -> alter(table, request.getAlterTable(), !request.getPurge());
       case DROP_TABLE -> new DropTable(table, !request.getPurge());
       case HOLD_TABLE -> new HoldTable(table);
@@ -310,7 +314,8 @@ final class OperationParser {
       String table,
       List<FamilyDescriptor> families,
       List<ByteString> splits,
-      Granularity granularity) {
+      Granularity granularity,
+      TableSettings.Change settings) {
     require(granularity != Granularity.UNRECOGNIZED, "the granularity is unknown");
     require(
         splits.size() < MAX_SPLIT_KEYS
@@ -328,7 +333,16 @@ final class OperationParser {
       }
       previous = key;
     }
-    return new CreateTable(table, families, keys, granularity);
+    return new CreateTable(
+        table, families, keys, granularity, TableSettings.NONE.changedBy(settings));
+  }
+
+  private static TableSettings.Change settings(SettingsChange asked) {
+    require(
+        asked.getSerializedSize() <= 2 * Limits.MAX_ATTRIBUTE_BYTES,
+        "a table's attributes have at most " + Limits.MAX_ATTRIBUTE_BYTES + " bytes");
+    asked.getAttributesList().forEach(it -> name("attribute", it.getKey()));
+    return SettingsWire.decode(asked);
   }
 
   private static AlterTable alter(
@@ -341,7 +355,10 @@ final class OperationParser {
                 asked.getChangeFamiliesList().stream().map(OperationParser::change))
             .toList();
     List<String> dropped = List.copyOf(asked.getDropFamiliesList());
-    require(!changes.isEmpty() || !dropped.isEmpty(), "the alter changes nothing");
+    TableSettings.Change settings = settings(asked.getSettings());
+    require(
+        !changes.isEmpty() || !dropped.isEmpty() || !settings.isEmpty(),
+        "the alter changes nothing");
     dropped.forEach(OperationParser::familyName);
     requireDistinct(
         Stream.concat(changes.stream().map(FamilyAlteration::name), dropped.stream()).toList());
@@ -352,7 +369,8 @@ final class OperationParser {
         asked.getKeepsCells(),
         undoable && !asked.getKeepsCells(),
         Optional.of(new AlterTable.Seen(asked.getSeenTableId(), asked.getSeenLastFamilyId()))
-            .filter(seen -> seen.tableId() != 0));
+            .filter(seen -> seen.tableId() != 0),
+        settings);
   }
 
   private static FamilyAlteration change(io.refloat.protocol.admin.FamilyChange asked) {

@@ -51,7 +51,7 @@ public final class StagingService {
     noteAlive(transaction, load, Math.clamp(request.getPercent(), load.percent(), 100));
     return RenewLoadReply.newBuilder()
         .setFolderEpoch(load.folder().value())
-        .setSchema(StateWire.schema(load.schema()))
+        .setSchema(StateWire.schemaToServe(load.schema()))
         .addAllStamps(
             request.hasProposed() ? settle(transaction, load, request.getProposed()) : List.of())
         .build();

@@ -187,7 +187,7 @@ final class CommandDispatcher {
             .setDraft(part.draft())
             .setFirstEpoch(firstEpoch);
     part.tables()
-        .forEach(it -> brief.addSchemas(StateWire.schema(requireNonNull(schemas.get(it)))));
+        .forEach(it -> brief.addSchemas(StateWire.schemaToServe(requireNonNull(schemas.get(it)))));
     CommandRequest request =
         part.isKept().get() ? brief.build() : DraftedOpens.spellOut(brief.build(), part.opens());
     return term.network()
@@ -239,7 +239,8 @@ final class CommandDispatcher {
       order.calls++;
       tables.add(state.shard(order.need.shard()).table());
     }
-    tables.forEach(table -> request.addSchemas(StateWire.schema(state.table(table).schema())));
+    tables.forEach(
+        table -> request.addSchemas(StateWire.schemaToServe(state.table(table).schema())));
     deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));
     return request;
   }

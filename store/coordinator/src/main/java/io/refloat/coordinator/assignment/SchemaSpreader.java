@@ -59,7 +59,7 @@ public final class SchemaSpreader {
     if (servers.isEmpty()) {
       transaction.after(RETRY.after(rounds), this::spread);
     }
-    TableSchema schema = StateWire.schema(altered.schema());
+    TableSchema schema = StateWire.schemaToServe(altered.schema());
     for (IncarnationId server : servers) {
       var request =
           CommandRequest.newBuilder().setTo(term.addressee(server)).addSchemas(schema).build();
@@ -90,7 +90,8 @@ public final class SchemaSpreader {
       CallResult<CommandReply> answer) {
     if (answer instanceof CallResult.Replied(CommandReply reply)
         && reply.getSteps() == steps
-        && !reply.getTimeIsStale()) {
+        && !reply.getTimeIsStale()
+        && !reply.getIsStillWriting()) {
       latestMicros = Math.max(latestMicros, reply.getNowMicros());
     } else {
       counts = false;

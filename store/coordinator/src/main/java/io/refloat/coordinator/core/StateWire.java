@@ -15,6 +15,7 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.UnflushedWalRef;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.bulkload.LoadStamp;
@@ -74,6 +75,15 @@ public final class StateWire {
   }
 
   public static TableSchema schema(TableDescriptor schema) {
+    return schema(schema, schema.settings());
+  }
+
+  /** For servers and the followers of a map, who have no use for attributes. */
+  public static TableSchema schemaToServe(TableDescriptor schema) {
+    return schema(schema, schema.settings().withoutAttributes());
+  }
+
+  private static TableSchema schema(TableDescriptor schema, TableSettings settings) {
     var message =
         TableSchema.newBuilder()
             .setId(schema.table().value())
@@ -83,6 +93,9 @@ public final class StateWire {
             .setGranularity(schema.granularity())
             .setHasOwnTokens(schema.hasOwnTokens())
             .addAllInheritedSteps(TimeWire.encodeInherited(schema.inherited()));
+    if (!settings.equals(TableSettings.NONE)) {
+      message.setSettings(SettingsWire.encode(settings));
+    }
     for (FamilyDescriptor family : schema.families()) {
       var added =
           message
@@ -113,7 +126,8 @@ public final class StateWire {
         message.getLastFamilyId(),
         message.getGranularity(),
         TimeWire.decodeInherited(message.getInheritedStepsList()),
-        message.getHasOwnTokens());
+        message.getHasOwnTokens(),
+        SettingsWire.decode(message.getSettings()));
   }
 
   private static FamilyDescriptor family(FamilySchema message) {

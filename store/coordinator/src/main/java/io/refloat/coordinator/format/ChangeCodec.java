@@ -1,5 +1,6 @@
 package io.refloat.coordinator.format;
 
+import io.refloat.coordinator.core.SettingsWire;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterChange.Advance;
 import io.refloat.coordinator.state.ShardId;
@@ -7,6 +8,7 @@ import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.procedure.Codec;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.StoredHandover;
+import io.refloat.protocol.table.TableSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -87,6 +89,9 @@ final class ChangeCodec implements Codec<ClusterChange> {
       case 42 ->
           new ClusterChange.TableAltered(
               in.table(), in.list(StateDecoder::family), in.list(StateDecoder::text));
+      case 46 ->
+          new ClusterChange.SettingsChanged(
+              in.text(), SettingsWire.decode(in.message(TableSettings.parser())));
       case 43 -> new ClusterChange.SchemaSpread(in.table(), in.number());
       case 44 -> new ClusterChange.TableRetired(in.table());
       case 45 -> new ClusterChange.TableRemoved(in.table());
@@ -179,6 +184,8 @@ final class ChangeCodec implements Codec<ClusterChange> {
               .table(table)
               .list(set, StateEncoder::family)
               .list(dropped, StateEncoder::text);
+      case ClusterChange.SettingsChanged(var table, var settings) ->
+          out.number(46).text(table).bytes(SettingsWire.encode(settings).toByteArray());
       case ClusterChange.SchemaSpread(var table, var micros) ->
           out.number(43).table(table).number(micros);
       case ClusterChange.TableExtended(var name, var keys, boolean isLast) ->

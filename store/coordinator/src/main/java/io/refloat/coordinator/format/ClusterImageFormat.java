@@ -23,6 +23,7 @@ import io.refloat.coordinator.state.ShardState;
 import io.refloat.coordinator.state.SortedFileRef;
 import io.refloat.coordinator.state.TableDescriptor;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.coordinator.state.UnflushedWalRef;
@@ -307,7 +308,8 @@ final class ClusterImageFormat {
         version > BEFORE_V8
             ? new InheritedSteps(in.list(_ -> new InheritedSteps.Skip(in.number(), in.number())))
             : InheritedSteps.NONE,
-        false);
+        false,
+        TableSettings.NONE);
   }
 
   private static void writeShard(StateEncoder out, ShardState shard) {

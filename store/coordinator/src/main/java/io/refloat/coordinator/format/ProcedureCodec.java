@@ -1,6 +1,7 @@
 package io.refloat.coordinator.format;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.SettingsWire;
 import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.AttachFiles;
@@ -24,16 +25,21 @@ import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Loss;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.environment.ClusterVersion;
 import io.refloat.environment.VersionRange;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
+import io.refloat.protocol.table.SettingsChange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
 /** The stored form of each procedure. A change to a procedure's steps needs a new tag, too. */
 final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChange, Effect>> {
+  private static final int CREATE_WITH_SETTINGS = 121;
+  private static final int ALTER_WITH_SETTINGS = 122;
+
   private static final List<Loss.Kind> LOSSES =
       List.of(Loss.Kind.SORTED_FILE, Loss.Kind.LOG, Loss.Kind.RUNS);
   private static final List<Expectation> EXPECTATIONS =
@@ -98,12 +104,28 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
 
   private static void write(Operation operation, StateEncoder out) {
     switch (operation) {
-      case CreateTable(var table, var families, var keys, var granularity) ->
-          out.number(120)
-              .text(table)
-              .list(families, StateEncoder::family)
-              .list(keys, StateEncoder::key)
-              .granularity(granularity);
+      case CreateTable(var table, var families, var keys, var granularity, var settings) -> {
+        boolean isPlain = settings.equals(TableSettings.NONE);
+        out.number(isPlain ? 120 : CREATE_WITH_SETTINGS)
+            .text(table)
+            .list(families, StateEncoder::family)
+            .list(keys, StateEncoder::key)
+            .granularity(granularity);
+        if (!isPlain) {
+          out.bytes(SettingsWire.encode(settings).toByteArray());
+        }
+      }
+      case AlterTable alter when !alter.settings().isEmpty() ->
+          out.number(ALTER_WITH_SETTINGS)
+              .text(alter.table())
+              .list(alter.changes(), ProcedureCodec::write)
+              .list(alter.dropped(), StateEncoder::text)
+              .flag(alter.keepsCells())
+              .flag(alter.undoable())
+              .list(
+                  alter.seen().stream().toList(),
+                  (_, it) -> out.number(it.tableId()).number(it.lastFamilyId()))
+              .bytes(SettingsWire.encode(alter.settings()).toByteArray());
       case AlterTable alter when alter.seen().isPresent() ->
           out.number(179)
               .text(alter.table())
@@ -119,6 +141,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               var dropped,
               boolean keepsCells,
               boolean undoable,
+              _,
               _) ->
           out.number(undoable ? 171 : keepsCells ? 41 : 9)
               .text(table)
@@ -141,12 +164,25 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
     int tag = in.integer();
     return switch (tag) {
       case 1 -> new RecoverServer(in.server(), in.text());
-      case 2, 120 ->
+      case 2, 120, CREATE_WITH_SETTINGS ->
           new CreateTable(
               in.text(),
               in.list(StateDecoder::family),
               in.list(StateDecoder::key),
-              in.granularity(tag == 120));
+              in.granularity(tag != 2),
+              tag == CREATE_WITH_SETTINGS
+                  ? SettingsWire.decode(
+                      in.message(io.refloat.protocol.table.TableSettings.parser()))
+                  : TableSettings.NONE);
+      case ALTER_WITH_SETTINGS ->
+          new AlterTable(
+              in.text(),
+              in.list(ProcedureCodec::familyChange),
+              in.list(StateDecoder::text),
+              in.flag(),
+              in.flag(),
+              in.list(_ -> new AlterTable.Seen(in.number(), in.integer())).stream().findAny(),
+              SettingsWire.decode(in.message(SettingsChange.parser())));
       case 4, 170 -> new DropTable(in.text(), tag == 170);
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());
@@ -159,7 +195,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, ClusterChang
               in.list(StateDecoder::text),
               in.flag(),
               in.flag(),
-              Optional.of(new AlterTable.Seen(in.number(), in.integer())));
+              Optional.of(new AlterTable.Seen(in.number(), in.integer())),
+              TableSettings.Change.NONE);
       case 9, 41, 171 ->
           new AlterTable(
               in.text(),

@@ -1,14 +1,17 @@
 package io.refloat.coordinator.operations;
 
+import com.google.common.collect.Streams;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.ClusterChange;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKeyRange;
 import io.refloat.coordinator.state.TableDescriptor;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -20,7 +23,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Adds, changes and drops a table's families, while it serves.
+ * Adds, changes and drops a table's families, and changes its settings, while it serves.
  *
  * @param keepsCells whether it is refused if it would delete any
  * @param undoable whether it first takes a snapshot, if it deletes any
@@ -32,7 +35,8 @@ public record AlterTable(
     List<String> dropped,
     boolean keepsCells,
     boolean undoable,
-    Optional<Seen> seen)
+    Optional<Seen> seen,
+    TableSettings.Change settings)
     implements Operation {
   private static final Duration LONGEST_FENCE = Duration.ofMinutes(1);
   private static final Duration LOOK_AGAIN = Duration.ofMillis(200);
@@ -47,7 +51,8 @@ public record AlterTable(
       List<String> dropped,
       boolean keepsCells,
       boolean undoable) {
-    this(table, changes, dropped, keepsCells, undoable, Optional.empty());
+    this(
+        table, changes, dropped, keepsCells, undoable, Optional.empty(), TableSettings.Change.NONE);
   }
 
   /** One that takes no snapshot. */
@@ -58,6 +63,9 @@ public record AlterTable(
 
   @Override
   public Refusable storableAt(ClusterVersion version) {
+    if (!settings.isEmpty()) {
+      return needing(Feature.TABLE_SETTINGS.since(), version);
+    }
     return ClusterVersion.V6.isAfter(version)
         ? new AlterTable(table, changes, dropped, keepsCells)
         : ClusterVersion.V9.isAfter(version)
@@ -125,6 +133,9 @@ public record AlterTable(
     if (endsALimit && end.isEmpty()) {
       return step.retry("the cluster's time is not confirmed");
     }
+    if (!settings.isEmpty()) {
+      step.change(new ClusterChange.SettingsChanged(table, schema.settings().changedBy(settings)));
+    }
     step.change(new ClusterChange.TableAltered(schema.table(), mergedWith(schema), dropped));
     end.ifPresent(it -> step.change(new ClusterChange.SchemaSpread(schema.table(), it.micros())));
     return step.done();
@@ -172,7 +183,11 @@ public record AlterTable(
 
   private Optional<Refusal> tooLarge(ClusterState state) {
     TableDescriptor schema = tableIn(state).schema();
-    return FamilyLimit.refusal(state, schema.families(), familiesLeftOf(schema));
+    return FamilyLimit.refusal(state, schema.families(), familiesLeftOf(schema))
+        .or(
+            () ->
+                FamilyLimit.refusal(
+                    state, schema.settings(), schema.settings().changedBy(settings)));
   }
 
   private Optional<Refusal> refusal(TableDescriptor schema) {
@@ -199,9 +214,12 @@ public record AlterTable(
   @Override
   public String description() {
     List<String> parts =
-        Stream.concat(
+        Streams.concat(
                 dropped.stream().map(it -> "drop " + it),
-                changes.stream().map(FamilyAlteration::description))
+                changes.stream().map(FamilyAlteration::description),
+                settings.disabled().map(it -> it ? "disable" : "enable").stream(),
+                settings.readOnly().map(it -> it ? "read-only" : "writable").stream(),
+                settings.attributes().keySet().stream().map(it -> "attribute " + it))
             .toList();
     List<String> shown = parts.stream().limit(3).toList();
     int more = parts.size() - shown.size();

@@ -6,8 +6,10 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.FamilyDescriptor;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Snapshot;
+import io.refloat.coordinator.state.TableSettings;
 import io.refloat.coordinator.state.TableState;
 import io.refloat.environment.ClusterVersion;
+import io.refloat.environment.Feature;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Step;
@@ -17,7 +19,11 @@ import java.util.Optional;
 
 /** Creates a table, which clients see only once all of its shards serve. */
 public record CreateTable(
-    String table, List<FamilyDescriptor> families, List<RowKey> splitKeys, Granularity granularity)
+    String table,
+    List<FamilyDescriptor> families,
+    List<RowKey> splitKeys,
+    Granularity granularity,
+    TableSettings settings)
     implements Operation {
   /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
   private static final long MAX_SHARDS_PER_SERVER = 10_000;
@@ -26,7 +32,14 @@ public record CreateTable(
   private static final int SLICE = 4_096;
 
   public CreateTable(String table, List<FamilyDescriptor> families, List<RowKey> splitKeys) {
-    this(table, families, splitKeys, Granularity.MICROS);
+    this(table, families, splitKeys, Granularity.MICROS, TableSettings.NONE);
+  }
+
+  @Override
+  public Refusable storableAt(ClusterVersion version) {
+    return settings.equals(TableSettings.NONE)
+        ? this
+        : needing(Feature.TABLE_SETTINGS.since(), version);
   }
 
   @Override
@@ -42,7 +55,15 @@ public record CreateTable(
   private Next add(Step<ClusterState, ClusterChange, Effect> step) {
     return tooLarge(step.state())
         .map(why -> step.fail(why.message()))
-        .orElseGet(() -> addFirstShards(step).done());
+        .orElseGet(() -> giveSettings(addFirstShards(step), table, settings).done());
+  }
+
+  /** For a table that the step has just added. */
+  static Step<ClusterState, ClusterChange, Effect> giveSettings(
+      Step<ClusterState, ClusterChange, Effect> step, String table, TableSettings settings) {
+    return settings.equals(TableSettings.NONE)
+        ? step
+        : step.change(new ClusterChange.SettingsChanged(table, settings));
   }
 
   private Step<ClusterState, ClusterChange, Effect> addFirstShards(
@@ -83,7 +104,8 @@ public record CreateTable(
 
   private Optional<Refusal> tooLarge(ClusterState state) {
     return tooManyShards(state, splitKeys, table)
-        .or(() -> FamilyLimit.refusal(state, List.of(), families));
+        .or(() -> FamilyLimit.refusal(state, List.of(), families))
+        .or(() -> FamilyLimit.refusal(state, TableSettings.NONE, settings));
   }
 
   /** For a table that is to be made of a snapshot, in the place of any that has its name. */
@@ -93,7 +115,16 @@ public record CreateTable(
     List<FamilyDescriptor> replaced =
         state.tableNamed(table).map(it -> it.schema().families()).orElse(List.of());
     return tooManyShards(state, splitKeys, table)
-        .or(() -> FamilyLimit.refusal(state, replaced, snapshot.head().schema().families()));
+        .or(() -> FamilyLimit.refusal(state, replaced, snapshot.head().schema().families()))
+        .or(
+            () ->
+                FamilyLimit.refusal(
+                    state,
+                    state
+                        .tableNamed(table)
+                        .map(it -> it.schema().settings())
+                        .orElse(TableSettings.NONE),
+                    snapshot.head().schema().settings()));
   }
 
   private static Optional<Refusal> tooManyShards(

@@ -72,7 +72,13 @@ public record StageFiles(String table, int files, int percent) implements Refusa
 
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return Refusal.unlessTableExists(state, table);
+    return Refusal.unlessTableExists(state, table)
+        .or(
+            () ->
+                state
+                    .tableNamed(table)
+                    .flatMap(it -> it.schema().settings().barToWrites(table))
+                    .map(why -> new Refusal(Refusal.Kind.INVALID, why)));
   }
 
   @Override

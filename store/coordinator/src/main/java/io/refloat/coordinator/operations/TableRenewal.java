@@ -58,9 +58,10 @@ record TableRenewal(Step<ClusterState, ClusterChange, Effect> step, TableState t
       step.change(new ClusterChange.TableRemoved(table.id()))
           .change(
               new ClusterChange.TableAdded(
-                  table.name(), families, splitKeys, table.schema().granularity()))
-          .change(
-              new ClusterChange.TablePublished(new TableId(step.state().counters().table() + 1)));
+                  table.name(), families, splitKeys, table.schema().granularity()));
+      CreateTable.giveSettings(step, table.name(), table.schema().settings());
+      step.change(
+          new ClusterChange.TablePublished(new TableId(step.state().counters().table() + 1)));
     }
     return step.waitFor(table.name());
   }

@@ -98,7 +98,7 @@ final class ChangedShards {
     added.sort(MapEntry.BY_KEY);
     var pages = new ArrayList<>(PackedMapPage.of(known, true));
     pages.addAll(PackedMapPage.of(added, false));
-    return new ShardMapDelta(StateWire.schema(schema), since, version, counters, pages);
+    return new ShardMapDelta(StateWire.schemaToServe(schema), since, version, counters, pages);
   }
 
   /**
@@ -116,7 +116,7 @@ final class ChangedShards {
     }
     all.sort(MapEntry.BY_KEY);
     return new ShardMapDelta(
-        StateWire.schema(schema), 0, version, counters, PackedMapPage.of(all, false));
+        StateWire.schemaToServe(schema), 0, version, counters, PackedMapPage.of(all, false));
   }
 
   private void add(ShardState shard, ClusterState state) {

@@ -105,6 +105,9 @@ public sealed interface ClusterChange {
   record TableAltered(TableId table, List<FamilyDescriptor> set, List<String> dropped)
       implements OfTable {}
 
+  /** It goes by name, so that one record can add a table and give it its settings. */
+  record SettingsChanged(String table, TableSettings settings) implements OfTable {}
+
   /** Every server that answers for the table had its latest schema by this time. */
   record SchemaSpread(TableId table, long micros) implements OfTable {}
 

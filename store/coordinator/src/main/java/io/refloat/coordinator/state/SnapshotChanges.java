@@ -77,10 +77,15 @@ record SnapshotChanges(ClusterState state) {
       putBack(snapshot, state.table(snapshot.head().schema().table()));
       return;
     }
-    state
-        .tableNamed(snapshot.table())
-        .ifPresent(old -> new TableChanges(state).apply(new ClusterChange.TableRemoved(old.id())));
+    var tables = new TableChanges(state);
+    Optional<TableState> replaced = state.tableNamed(snapshot.table());
+    replaced.ifPresent(old -> tables.apply(new ClusterChange.TableRemoved(old.id())));
     addTable(snapshot, snapshot.table(), maxAgeMicros, false, TableState.Stage.SERVING);
+    if (replaced.filter(old -> old.schema().settings().disabled()).isPresent()) {
+      TableSettings restored = snapshot.head().schema().settings();
+      tables.apply(
+          new ClusterChange.SettingsChanged(snapshot.table(), restored.withDisabled(true)));
+    }
   }
 
   /** The schema need not be spread: it differs only for closed shards, and each open brings it. */

@@ -77,7 +77,8 @@ public record SnapshotHead(
   }
 
   /**
-   * The schema of a table that is made of it. Shorter limits on age are raised to the given one.
+   * The schema of a table that is made of it, which is not disabled. Shorter limits on age are
+   * raised to the given one.
    */
   TableDescriptor schemaOf(
       TableId id,
@@ -95,7 +96,8 @@ public record SnapshotHead(
             schema.granularity(),
             schema.inherited(),
             !ClusterVersion.V10.isAfter(active)
-                && (schema.hasOwnTokens() || !table.equals(schema.name())));
+                && (schema.hasOwnTokens() || !table.equals(schema.name())),
+            schema.settings().withDisabled(false));
     if (maxAgeMicros.isEmpty() && !allVersions) {
       return same;
     }

@@ -91,7 +91,8 @@ public record StagedLoad(
         .map(
             it ->
                 "family '%s' was dropped, or had a limit raised, during the load"
-                    .formatted(it.name()));
+                    .formatted(it.name()))
+        .or(() -> table.schema().settings().barToWrites(schema.name()));
   }
 
   /** A file is listed by each shard that its rows have been split into since it was written. */

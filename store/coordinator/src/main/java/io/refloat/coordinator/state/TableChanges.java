@@ -18,6 +18,8 @@ record TableChanges(ClusterState state) {
           case ClusterChange.TableExtended extended -> extend(extended);
           case TablePublished(var id) -> publish(state.table(id));
           case TableAltered altered -> alter(state.table(altered.table()), altered);
+          case ClusterChange.SettingsChanged(var name, var settings) ->
+              change(state.tableNamed(name).orElseThrow(), settings);
           case SchemaSpread(var id, var micros) ->
               spread(state.table(id), new ClusterInstant(micros, state.time().steps()));
           case ClusterChange.TableHidden(var id) -> hide(state.table(id));
@@ -74,6 +76,16 @@ record TableChanges(ClusterState state) {
 
   private TableState alter(TableState table, TableAltered altered) {
     state.alter(table, table.schema().altered(altered.set(), altered.dropped()));
+    return table;
+  }
+
+  /** A table that no server has been given needs no spreading, as each open brings its schema. */
+  private TableState change(TableState table, TableSettings settings) {
+    boolean isUnopened = table.isSchemaSpread() && table.isAtRest();
+    state.alter(table, table.schema().with(settings));
+    if (isUnopened) {
+      table.spread();
+    }
     return table;
   }
 

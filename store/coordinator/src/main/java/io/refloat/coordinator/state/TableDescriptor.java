@@ -22,7 +22,8 @@ public record TableDescriptor(
     int lastFamilyId,
     Granularity granularity,
     InheritedSteps inherited,
-    boolean hasOwnTokens) {
+    boolean hasOwnTokens,
+    TableSettings settings) {
   public TableDescriptor {
     families = List.copyOf(families);
   }
@@ -30,13 +31,35 @@ public record TableDescriptor(
   static TableDescriptor first(
       TableId table, String name, List<FamilyDescriptor> families, Granularity granularity) {
     return new TableDescriptor(
-            table, name, 0, List.of(), 0, granularity, InheritedSteps.NONE, false)
+            table,
+            name,
+            0,
+            List.of(),
+            0,
+            granularity,
+            InheritedSteps.NONE,
+            false,
+            TableSettings.NONE)
         .altered(families, List.of());
   }
 
   TableDescriptor inheriting(InheritedSteps steps) {
     return new TableDescriptor(
-        table, name, version, families, lastFamilyId, granularity, steps, hasOwnTokens);
+        table, name, version, families, lastFamilyId, granularity, steps, hasOwnTokens, settings);
+  }
+
+  /** The next version. */
+  TableDescriptor with(TableSettings next) {
+    return new TableDescriptor(
+        table,
+        name,
+        version + 1,
+        families,
+        lastFamilyId,
+        granularity,
+        inherited,
+        hasOwnTokens,
+        next);
   }
 
   public boolean hasFamily(String family) {
@@ -73,7 +96,8 @@ public record TableDescriptor(
         lastId,
         granularity,
         inherited,
-        hasOwnTokens);
+        hasOwnTokens,
+        settings);
   }
 
   /**
@@ -91,7 +115,15 @@ public record TableDescriptor(
 
   TableDescriptor withFamilies(List<FamilyDescriptor> next) {
     return new TableDescriptor(
-        table, name, version + 1, next, lastFamilyId, granularity, inherited, hasOwnTokens);
+        table,
+        name,
+        version + 1,
+        next,
+        lastFamilyId,
+        granularity,
+        inherited,
+        hasOwnTokens,
+        settings);
   }
 
   /** From version 10, without the returned ranges that have none of these rows. */
@@ -101,6 +133,6 @@ public record TableDescriptor(
     }
     List<FamilyDescriptor> fewer = families.stream().map(it -> it.forRows(range)).toList();
     return new TableDescriptor(
-        table, name, version, fewer, lastFamilyId, granularity, inherited, hasOwnTokens);
+        table, name, version, fewer, lastFamilyId, granularity, inherited, hasOwnTokens, settings);
   }
 }

@@ -15,6 +15,7 @@ public final class TableTotals {
     return weight;
   }
 
+  /** Of families and attributes. */
   public long familyBytes() {
     return familyBytes;
   }
@@ -34,6 +35,6 @@ public final class TableTotals {
   }
 
   void count(TableDescriptor schema, int change) {
-    familyBytes += change * bytesOf(schema.families());
+    familyBytes += change * (bytesOf(schema.families()) + schema.settings().bytes());
   }
 }

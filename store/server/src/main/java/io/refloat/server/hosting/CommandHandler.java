@@ -10,8 +10,11 @@ import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.PrepareRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.recovery.FencedWal;
 import io.refloat.server.recovery.RecoveryWire;
+import io.refloat.shard.Shard;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,11 +22,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * state that an epoch should reach, and an epoch that has been told to close never opens again.
  */
 public final class CommandHandler {
+  /** Many appends long. The coordinator asks again if it was not enough. */
+  private static final Duration LAST_WRITES_WAIT = Duration.ofMillis(500);
+
   private final HostedShards shards;
   private final HostingContext host;
   private final ShardOpener opener;
@@ -70,6 +79,7 @@ public final class CommandHandler {
             .setNowMicros(host.clock().expiry().micros())
             .setSteps(steps)
             .setHighestEpoch(results.isEmpty() ? shards.highestEpoch() : 0)
+            .setIsStillWriting(results.isEmpty() && isStillWriting(request))
             .setIsFull(isFull())
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
@@ -80,6 +90,24 @@ public final class CommandHandler {
       reply.addResults(result);
     }
     return reply.build();
+  }
+
+  /** A table counts as closed to writes only once those that were let in before have ended. */
+  private boolean isStillWriting(CommandRequest request)
+      throws InterruptedException, ExecutionException {
+    Set<Long> barred =
+        request.getSchemasList().stream()
+            .filter(table -> ControlWire.accessOf(table) != Access.READ_WRITE)
+            .map(TableSchema::getId)
+            .collect(Collectors.toSet());
+    List<CompletableFuture<Boolean>> writes =
+        shards.all().stream()
+            .filter(hosted -> barred.contains(hosted.table()))
+            .flatMap(hosted -> Stream.ofNullable(hosted.serving()))
+            .map(Shard::allDurable)
+            .toList();
+    return !allEndWithin(writes, LAST_WRITES_WAIT)
+        || !writes.stream().allMatch(CompletableFuture::join);
   }
 
   private boolean isFull() {
@@ -95,10 +123,10 @@ public final class CommandHandler {
   }
 
   /** Not by {@code allOf}, which would leave something on every slow command at each repeat. */
-  private boolean allEndWithin(List<CompletableFuture<CommandOutcome>> ends, Duration wait)
+  private boolean allEndWithin(List<? extends CompletableFuture<?>> ends, Duration wait)
       throws InterruptedException, ExecutionException {
     Deadline deadline = Deadline.after(environment, wait);
-    for (CompletableFuture<CommandOutcome> end : ends) {
+    for (CompletableFuture<?> end : ends) {
       if (!end.isDone() && (deadline.hasPassed() || !endsWithin(end, deadline.remaining()))) {
         return false;
       }

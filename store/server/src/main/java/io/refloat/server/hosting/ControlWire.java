@@ -19,6 +19,7 @@ import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.recovery.FencedWal;
 import io.refloat.server.recovery.UnflushedEdits;
 import io.refloat.shard.FileChange;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FamilySpec;
 import io.refloat.shard.model.FileRef;
@@ -78,9 +79,15 @@ public final class ControlWire {
             .map(family -> decodeFamily(family, inherited, now))
             .toList(),
         table.getGranularity() == Granularity.MILLIS,
-        table.getHasOwnTokens()
-            ? Hashing.sha256().hashUnencodedChars(table.getName()).asLong()
-            : 0);
+        table.getHasOwnTokens() ? Hashing.sha256().hashUnencodedChars(table.getName()).asLong() : 0,
+        accessOf(table));
+  }
+
+  static Access accessOf(TableSchema table) {
+    if (table.getSettings().getDisabled()) {
+      return Access.DISABLED;
+    }
+    return table.getSettings().getReadOnly() ? Access.READ_ONLY : Access.READ_WRITE;
   }
 
   static CommandResult encode(CompletableFuture<CommandOutcome> result) {

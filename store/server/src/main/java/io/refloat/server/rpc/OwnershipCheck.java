@@ -7,12 +7,17 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShardId;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.shard.Shard;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.KeyRange;
 import java.util.function.Function;
 
 /** The check of ownership: whether this server answers for a key of a shard. */
 sealed interface OwnershipCheck {
-  record Here(HostedShard hosted, Shard shard) implements OwnershipCheck {}
+  record Here(HostedShard hosted, Shard shard) implements OwnershipCheck {
+    boolean isDisabled() {
+      return hosted.schema().access() == Access.DISABLED;
+    }
+  }
 
   record Elsewhere(Refusal refusal) implements OwnershipCheck {}
 

@@ -18,6 +18,7 @@ import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.wal.FenceCheck;
 import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.ScanSpec;
 import io.refloat.shard.model.Schema;
@@ -45,6 +46,8 @@ public final class ReadHandler {
 
   /** Not every caller lets a column be cut, and one with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
+
+  private static final Refusal DISABLED = RequestRefusals.barred(Access.DISABLED);
 
   private final HostedShards shards;
   private final FenceCheck fenceCheck;
@@ -101,6 +104,7 @@ public final class ReadHandler {
       Selection selection = RequestWire.selection(get.getSelection());
       return switch (OwnershipCheck.find(shards, get.getShardId(), key)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refused(refusal);
+        case OwnershipCheck.Here here when here.isDisabled() -> refused(DISABLED);
         case OwnershipCheck.Here here -> {
           Refusal changed =
               news.refusalOf(
@@ -130,6 +134,7 @@ public final class ReadHandler {
       ScanSpec scan = RequestWire.scan(positions.unseal(request), REPLY_BYTES);
       return switch (OwnershipCheck.find(shards, request)) {
         case OwnershipCheck.Elsewhere(Refusal refusal) -> refuse(refusal);
+        case OwnershipCheck.Here here when here.isDisabled() -> refuse(DISABLED);
         case OwnershipCheck.Here here -> {
           Schema schema = here.hosted().schema();
           Refusal changed =

@@ -9,6 +9,7 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.Row;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.shard.model.Outcome.Applied;
+import io.refloat.shard.model.Outcome.Barred;
 import io.refloat.shard.model.Outcome.ConditionNotMet;
 import io.refloat.shard.model.Outcome.Forgotten;
 import io.refloat.shard.model.Outcome.Invalid;
@@ -36,6 +37,7 @@ final class ReplyWire {
           refused(
               RequestRefusals.invalid("the cell to increment does not hold a counter of 8 bytes"));
       case Invalid(String message) -> refused(RequestRefusals.invalid(message));
+      case Barred(var access) -> refused(RequestRefusals.barred(access));
       case Forgotten(long horizon) -> refused(RequestRefusals.forgotten(horizon));
       case NotServing() -> refused(RequestRefusals.NOT_HERE);
       case Uncertain() -> refused(RequestRefusals.UNCERTAIN);

@@ -5,6 +5,7 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.Refusal.Reason;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Access;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.SenderBehindException;
@@ -86,6 +87,14 @@ final class RequestRefusals {
 
   static Refusal invalid(String why) {
     return of(Reason.INVALID, why, 0);
+  }
+
+  /** Of a table that is disabled or read-only. */
+  static Refusal barred(Access access) {
+    boolean disabled = access == Access.DISABLED;
+    return invalid("the table is " + (disabled ? "disabled" : "read-only")).toBuilder()
+        .setBarred(disabled ? Refusal.Bar.DISABLED : Refusal.Bar.READ_ONLY)
+        .build();
   }
 
   static Refusal failed(String why) {

@@ -22,6 +22,7 @@ import io.refloat.server.wal.GroupCommitTimer;
 import io.refloat.server.wal.WriteAheadLog;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Outcome.Barred;
 import io.refloat.shard.model.Outcome.Invalid;
 import io.refloat.shard.model.Sender;
 import java.util.ArrayList;
@@ -184,7 +185,11 @@ public final class WriteHandler {
     }
 
     static boolean isInvalid(Supplier<Outcome> attempt) {
-      return attempt instanceof Begun begun && begun.outcome.getNow(null) instanceof Invalid;
+      return attempt instanceof Begun begun
+          && switch (begun.outcome.getNow(null)) {
+            case Invalid _, Barred _ -> true;
+            case null, default -> false;
+          };
     }
   }
 
@@ -235,7 +240,8 @@ public final class WriteHandler {
 
     @Override
     public CompletableFuture<List<Outcome>> finish(List<Supplier<Outcome>> begun) {
-      // A replaced server may not have heard of a new family, so its verdict must be confirmed.
+      // A replaced server may not have heard of a new family or setting, so its verdict must be
+      // confirmed.
       CompletableFuture<Boolean> isOwner =
           begun.stream().anyMatch(Begun::isInvalid) ? fenceCheck.fresh() : completedFuture(true);
       var decided = new CompletableFuture<Boolean>();

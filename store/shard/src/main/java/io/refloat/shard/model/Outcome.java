@@ -18,6 +18,9 @@ public sealed interface Outcome {
   /** This attempt changed nothing, and the message says what is wrong with it. */
   record Invalid(String message) implements Outcome {}
 
+  /** This attempt changed nothing, because the table allows no writes. */
+  record Barred(Access access) implements Outcome {}
+
   /** Too old to tell whether it was applied. Later changes must be stamped above the horizon. */
   record Forgotten(long horizon) implements Outcome {}
 

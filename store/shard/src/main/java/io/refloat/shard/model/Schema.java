@@ -21,15 +21,23 @@ public final class Schema {
   private final boolean limitsAge;
   private final boolean wholeMillis;
   private final long tokenScope;
+  private final Access access;
 
   /** Of a table whose newest family is among these. */
   public Schema(long table, List<FamilySpec> families) {
-    this(table, "", families.stream().mapToInt(FamilySpec::id).max().orElse(0), families, false, 0);
+    this(
+        table,
+        "",
+        families.stream().mapToInt(FamilySpec::id).max().orElse(0),
+        families,
+        false,
+        0,
+        Access.READ_WRITE);
   }
 
   /** {@code lastFamilyId} is the highest that the table has ever used. */
   public Schema(long table, int lastFamilyId, List<FamilySpec> families, boolean wholeMillis) {
-    this(table, "", lastFamilyId, families, wholeMillis, 0);
+    this(table, "", lastFamilyId, families, wholeMillis, 0, Access.READ_WRITE);
   }
 
   public Schema(
@@ -38,7 +46,9 @@ public final class Schema {
       int lastFamilyId,
       List<FamilySpec> families,
       boolean wholeMillis,
-      long tokenScope) {
+      long tokenScope,
+      Access access) {
+    this.access = access;
     this.tokenScope = tokenScope;
     this.tableName = tableName;
     this.wholeMillis = wholeMillis;
@@ -56,18 +66,24 @@ public final class Schema {
     List<FamilySpec> families = byId.values().stream().map(it -> it.withLags(lags)).toList();
     return families.equals(families())
         ? this
-        : new Schema(table, tableName, familySet.lastId(), families, wholeMillis, tokenScope);
+        : new Schema(
+            table, tableName, familySet.lastId(), families, wholeMillis, tokenScope, access);
   }
 
   public Schema withOnly(Set<Integer> familyIds) {
     List<FamilySpec> families =
         byId.values().stream().filter(it -> familyIds.contains(it.id())).toList();
-    return new Schema(table, tableName, familySet.lastId(), families, wholeMillis, tokenScope);
+    return new Schema(
+        table, tableName, familySet.lastId(), families, wholeMillis, tokenScope, access);
   }
 
   /** Tells its idempotency tokens from those of a table whose files it has. 0 if there is none. */
   public long tokenScope() {
     return tokenScope;
+  }
+
+  public Access access() {
+    return access;
   }
 
   /** Only for logs. */

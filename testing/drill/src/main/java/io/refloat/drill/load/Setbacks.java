@@ -26,6 +26,8 @@ public final class Setbacks {
           ALREADY_EXISTS,
           ROW_TOO_LARGE,
           ROLLED_BACK,
+          TABLE_DISABLED,
+          READ_ONLY,
           INTERNAL ->
           false;
     };

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
+import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RowChange;
+import io.refloat.client.Table;
 import io.refloat.drill.history.Promise;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.UndoNames;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -64,6 +67,9 @@ public final class SnapshotTrial {
     rows.start();
     try {
       environment.sleep(PAUSE);
+      if (random.nextInt(3) == 0) {
+        barWrites(random.nextBoolean());
+      }
       switch (random.nextInt(6)) {
         case 0 -> cloneSnapshot();
         case 1 -> restoreSnapshot();
@@ -79,6 +85,35 @@ public final class SnapshotTrial {
     }
     if (exists()) {
       operator.insistOn(OperationRequest.dropTable(table).purging());
+    }
+  }
+
+  /** A snapshot of a table that is disabled or read-only has every write until that is lifted. */
+  private void barWrites(boolean disables) throws InterruptedException {
+    OperationRequest alter = OperationRequest.alterTable(table, List.of(), List.of());
+    operator.insistOn(disables ? OperationRequest.disableTable(table) : alter.withReadOnly(true));
+    long[] taken = takeSnapshot();
+    Table barred = client.table(table);
+    Code expected = disables ? Code.TABLE_DISABLED : Code.READ_ONLY;
+    expectRefusal(expected, () -> barred.write(CountedRows.increment(CountedRows.KEYS.getFirst())));
+    if (disables) {
+      expectRefusal(expected, () -> CountedRows.read(barred));
+    } else {
+      expect("the read-only table", read(table), taken, taken);
+    }
+    expect("the snapshot of a barred table", taken, rows.acknowledged(), rows.tried());
+    operator.insistOn(OperationRequest.deleteSnapshot(table));
+    operator.insistOn(disables ? OperationRequest.enableTable(table) : alter.withReadOnly(false));
+  }
+
+  private void expectRefusal(Code expected, Supplier<?> request) throws InterruptedException {
+    try {
+      operator.retrying(request);
+      broke.accept("%s answered a request that it should refuse as %s".formatted(table, expected));
+    } catch (RefloatException e) {
+      if (e.code() != expected) {
+        throw e;
+      }
     }
   }
 

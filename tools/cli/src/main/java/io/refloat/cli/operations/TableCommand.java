@@ -20,8 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,6 +36,8 @@ import picocli.CommandLine.Parameters;
       TableCommand.Create.class,
       TableCommand.ListAll.class,
       TableCommand.Alter.class,
+      TableCommand.Disable.class,
+      TableCommand.Enable.class,
       TableCommand.Drop.class,
       TableCommand.Undrop.class,
       RowDeletionCommands.Truncate.class,
@@ -77,11 +81,14 @@ public final class TableCommand {
             "Keep timestamps in whole milliseconds, as a table made through a gateway does. By default they have microseconds.")
     private boolean wholeMillis;
 
+    @Mixin private SettingOptions settings;
+
     @Override
     OperationRequest request(String table, Admin admin) {
       List<Family> parsed = families.stream().map(FamilyText::parse).toList();
-      return OperationRequest.createTable(
-          table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS);
+      return settings.addTo(
+          OperationRequest.createTable(
+              table, parsed, splitKeys(), wholeMillis ? Granularity.MILLIS : Granularity.MICROS));
     }
 
     @Override
@@ -108,7 +115,13 @@ public final class TableCommand {
   @Command(name = "list", description = "List the tables.", footer = "refloat table list")
   static final class ListAll extends ClientCommand {
     private record Listed(
-        String name, List<ListedFamily> families, int shards, String granularity) {}
+        String name,
+        List<ListedFamily> families,
+        int shards,
+        String granularity,
+        boolean disabled,
+        boolean readOnly,
+        Map<String, String> attributes) {}
 
     private record ListedFamily(String name, int maxVersions, @Nullable Double maxAgeS) {}
 
@@ -123,13 +136,20 @@ public final class TableCommand {
                 table.name(),
                 families.stream().map(ListAll::listed).toList(),
                 table.shards(),
-                table.granularity().name().toLowerCase(Locale.ROOT)));
+                table.granularity().name().toLowerCase(Locale.ROOT),
+                table.settings().disabled(),
+                table.settings().readOnly(),
+                table.settings().attributes()));
         text.row(
-            table.name(),
+            table.name() + markOf(table.settings()),
             table.shards(),
             families.stream().map(FamilyText::format).collect(joining(" ")));
       }
       output().result(listed, text::toString);
+    }
+
+    private static String markOf(TableInfo.Settings settings) {
+      return settings.disabled() ? " (disabled)" : settings.readOnly() ? " (read-only)" : "";
     }
 
     private static ListedFamily listed(Family family) {
@@ -140,7 +160,8 @@ public final class TableCommand {
 
   @Command(
       name = "alter",
-      description = "Add or drop families, or change their limits, while the table serves.",
+      description =
+          "Add or drop families, or change their limits or the settings, while the table serves.",
       footer = "refloat table alter metrics --family m,age=7d --drop-family tags --yes")
   static final class Alter extends UndoableCommand {
     @Parameters(index = "0", paramLabel = "TABLE")
@@ -156,10 +177,13 @@ public final class TableCommand {
     @Option(names = "--drop-family", paramLabel = "F", description = "Delete it and its cells.")
     private List<String> drop = new ArrayList<>();
 
+    @Mixin private SettingOptions settings;
+
     @Override
     OperationRequest deletion() {
-      return OperationRequest.changeFamilies(
-          table, set.stream().map(FamilyText::parseChange).toList(), drop);
+      return settings.addTo(
+          OperationRequest.changeFamilies(
+              table, set.stream().map(FamilyText::parseChange).toList(), drop));
     }
 
     /** It is refused if cells would go, with a message that says which. */
@@ -176,6 +200,28 @@ public final class TableCommand {
     @Override
     List<String> notes() {
       return FamilyText.agesInWords(set);
+    }
+  }
+
+  @Command(
+      name = "disable",
+      description = "Refuse a table's reads, writes and loads until it is enabled.",
+      footer = "refloat table disable metrics")
+  static final class Disable extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.disableTable(table);
+    }
+  }
+
+  @Command(
+      name = "enable",
+      description = "Serve a disabled table again.",
+      footer = "refloat table enable metrics")
+  static final class Enable extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.enableTable(table);
     }
   }
 
